@@ -57,9 +57,15 @@ func (c Criterion) MatchesLocalCell(cell, decimalSeparator string) bool {
 	return cells.CompareValue(cell, c.Operator, c.Value, decimalSeparator)
 }
 
-// mayBeCode reports = or != with a number, whose meaning depends on the format of the terms.
+// NewCodeCriterion returns the criterion with which terms declare that column holds codes, which are compared exactly.
+// Every value meets it, so it does not affect a device that compares them as numbers.
+func NewCodeCriterion(column string) Criterion {
+	return Criterion{Column: column, Operator: "!=", Value: "∅"}
+}
+
+// MayBeCode reports = or != with a number, whose meaning depends on whether the terms have NewCodeCriterion.
 // The exception is = with a plain integer, where an exact comparison only selects fewer records.
-func (c Criterion) mayBeCode() bool {
+func (c Criterion) MayBeCode() bool {
 	_, isNumber := ParseCellNumber(c.Value)
 	return !c.IsOrdering() && isNumber && (c.Operator == "!=" || !cells.IsPlainInteger(c.Value))
 }

@@ -49,20 +49,24 @@ func TestCriterionRefusesAnUnquotedDate(t *testing.T) {
 	}
 }
 
-func TestSignedCriterionKeepsTheMeaningOfItsFormat(t *testing.T) {
+func TestSignedCriterionIsExactOnlyForAColumnOfCodes(t *testing.T) {
 	var versions []*protocol.Terms
 	for _, isNumeric := range []bool{true, false} {
+		criteria := []protocol.Criterion{{Column: "dose", Operator: "!=", Value: "2.5"}, {Column: "site", Operator: "!=", Value: "1"}}
+		if !isNumeric {
+			criteria = append(criteria, protocol.NewCodeCriterion("dose"), protocol.NewCodeCriterion("site"))
+		}
 		document, err := (&protocol.Terms{
 			Purpose: "research", Currency: "USD", MinContributorCount: 1, Fields: []protocol.Field{{Name: "dose", Columns: []string{"dose"}}},
-			Criteria: []protocol.Criterion{{Column: "dose", Operator: "!=", Value: "2.5", IsNumeric: isNumeric}, {Column: "site", Operator: "!=", Value: "1", IsNumeric: isNumeric}},
+			Criteria: criteria,
 			Texts:    []protocol.Text{{Language: "en"}},
 		}).Marshal()
 		require.NoError(t, err)
-		require.Equal(t, !isNumeric, protocol.HasTermsFormat2(document))
+		require.Contains(t, string(document), "fedfence/terms/1", "released devices parse no other format")
 		terms, err := protocol.ParseTerms(document)
 		require.NoError(t, err)
 		require.Equal(t, !isNumeric, terms.Criteria[0].MatchesCell("2.50"))
-		require.Equal(t, !isNumeric, terms.Criteria[1].MatchesCell("01"))
+		require.Equal(t, !isNumeric, terms.Criteria[len(criteria)/2].MatchesCell("01"))
 		require.True(t, terms.Criteria[0].MatchesCell("2.6"))
 		versions = append(versions, terms)
 	}

@@ -11,7 +11,6 @@ var bigEndian = binary.BigEndian
 // Domain tags. The last element is the format version.
 const (
 	termsTag            = "fedfence/terms/1"
-	labeledTermsTag     = "fedfence/terms/2"
 	scopeGrantTag       = "fedfence/grant/1"
 	grantTag            = "fedfence/grant/2"
 	revocationTag       = "fedfence/revocation/1"

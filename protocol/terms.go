@@ -36,7 +36,8 @@ type Criterion struct {
 	// Operator is one of = != < <= > >=. The last four require a decimal Value.
 	Operator string `json:"operator"`
 	Value    string `json:"value"`
-	// IsNumeric makes a Value such as 2.5 equal to the cell 2.50. Terms of format 1 were signed with that meaning.
+	// IsNumeric makes a Value such as 2.5 equal to the cell 2.50. It is not encoded: ParseTerms sets it unless
+	// the terms have NewCodeCriterion for the column.
 	IsNumeric bool `json:"is_numeric,omitempty"`
 }
 
@@ -49,8 +50,6 @@ type Text struct {
 	PurposeLabel string `json:"purpose_label,omitempty"`
 	// FieldLabels maps field names to labels. A field without a label is shown by name.
 	FieldLabels map[string]string `json:"field_labels,omitempty"`
-	// ColumnLabels does the same for the columns of the criteria.
-	ColumnLabels map[string]string `json:"column_labels,omitempty"`
 }
 
 // UndeterminedLanguage is the tag of a text whose author named no language.
@@ -139,7 +138,7 @@ func (t *Terms) Clone() *Terms {
 		clone.Fields[i].Columns = slices.Clone(field.Columns)
 	}
 	for i, text := range t.Texts {
-		clone.Texts[i].FieldLabels, clone.Texts[i].ColumnLabels = maps.Clone(text.FieldLabels), maps.Clone(text.ColumnLabels)
+		clone.Texts[i].FieldLabels = maps.Clone(text.FieldLabels)
 	}
 	return &clone
 }

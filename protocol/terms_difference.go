@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -123,9 +122,6 @@ func formatCriteria(criteria []Criterion) string {
 	formatted := make([]string, len(criteria))
 	for i, c := range criteria {
 		formatted[i] = quoteOperand(c.Column) + " " + c.Operator + " " + quoteOperand(c.Value)
-		if c.IsNumeric {
-			formatted[i] += " (as a number)"
-		}
 	}
 	return strings.Join(formatted, ", ")
 }
@@ -156,11 +152,6 @@ func (l *differenceList) compareTexts(previous, next *Terms) {
 			if _, found := previous.FindField(field.Name); found {
 				l.compareValues(prefix+".fields."+field.Name, previousText.FieldLabels[field.Name], nextText.FieldLabels[field.Name], DifferenceText)
 			}
-		}
-		columns := slices.AppendSeq(slices.Collect(maps.Keys(previousText.ColumnLabels)), maps.Keys(nextText.ColumnLabels))
-		slices.Sort(columns)
-		for _, column := range slices.Compact(columns) {
-			l.compareValues(prefix+".columns."+column, previousText.ColumnLabels[column], nextText.ColumnLabels[column], DifferenceText)
 		}
 	}
 }

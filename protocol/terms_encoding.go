@@ -13,36 +13,14 @@ import (
 // ComputeTermsHash returns what a grant signs of a terms document.
 func ComputeTermsHash(document []byte) Hash { return sha256.Sum256(document) }
 
-// HasTermsFormat2 reports whether a terms document has format 2. Only terms with a column label, or a criterion with a code such as 345.10, have it.
-func HasTermsFormat2(document []byte) bool {
-	return bytes.HasPrefix(document, appendPrefixed(nil, labeledTermsTag))
-}
-
-func (t *Terms) chooseTag() string {
-	if slices.ContainsFunc(t.Criteria, func(c Criterion) bool { return c.mayBeCode() && !c.IsNumeric }) {
-		return labeledTermsTag
-	}
-	for _, text := range t.Texts {
-		for _, label := range text.ColumnLabels {
-			if label != "" {
-				return labeledTermsTag
-			}
-		}
-	}
-	return termsTag
-}
-
 // Marshal returns the terms document, which is the canonical encoding, or an
 // error that names an invalid value. Lists may be in any order, except for Texts[0].
 func (t *Terms) Marshal() ([]byte, error) {
 	if err := t.Validate(); err != nil {
 		return nil, err
 	}
-	sorted, tag := t.cloneSorted(), t.chooseTag()
-	if i := slices.IndexFunc(t.Criteria, func(c Criterion) bool { return c.IsNumeric }); i >= 0 && tag != termsTag {
-		return nil, fmt.Errorf("criterion %q has IsNumeric, which terms with column labels or exact codes cannot encode", t.Criteria[i])
-	}
-	out := appendText(appendPrefixed(nil, tag), t.Purpose)
+	sorted := t.cloneSorted()
+	out := appendText(appendPrefixed(nil, termsTag), t.Purpose)
 	out = appendText(bigEndian.AppendUint64(out, t.Compensation), t.Currency)
 	out = bigEndian.AppendUint32(out, t.MinContributorCount)
 	out = bigEndian.AppendUint64(bigEndian.AppendUint64(out, t.Privacy.Budget), t.Privacy.Charge)
@@ -61,13 +39,6 @@ func (t *Terms) Marshal() ([]byte, error) {
 		}
 		return out
 	})
-	if tag == labeledTermsTag {
-		for _, text := range sorted.Texts {
-			for _, c := range sorted.Criteria {
-				out = appendText(out, text.ColumnLabels[c.Column])
-			}
-		}
-	}
 	if err := validateTermsSize(out); err != nil {
 		return nil, err
 	}
@@ -88,17 +59,13 @@ func ParseTerms(document []byte) (*Terms, error) {
 	}
 	in, t := cryptobyte.String(document), new(Terms)
 	var tag string
-	if !readString(&in, &tag) || tag != termsTag && tag != labeledTermsTag {
-		return nil, fmt.Errorf("terms document has the domain tag %.40q, expected %q or %q", tag, termsTag, labeledTermsTag)
+	if !readString(&in, &tag) || tag != termsTag {
+		return nil, fmt.Errorf("terms document has the domain tag %.40q, expected %q", tag, termsTag)
 	}
 	if !readText(&in, &t.Purpose) || !in.ReadUint64(&t.Compensation) || !readText(&in, &t.Currency) ||
 		!in.ReadUint32(&t.MinContributorCount) || !in.ReadUint64(&t.Privacy.Budget) || !in.ReadUint64(&t.Privacy.Charge) ||
-		!readList(&in, &t.Fields, readField) || !readList(&in, &t.Criteria, readCriterion) || !readList(&in, &t.Texts, t.readLabels) ||
-		tag == labeledTermsTag && !t.readColumnLabels(&in) {
+		!readList(&in, &t.Fields, readField) || !readList(&in, &t.Criteria, readCriterion) || !readList(&in, &t.Texts, t.readLabels) {
 		return nil, fmt.Errorf("terms document of %d bytes is truncated", len(document))
-	}
-	for i, c := range t.Criteria {
-		t.Criteria[i].IsNumeric = tag == termsTag && c.mayBeCode()
 	}
 	canonical, err := t.Marshal()
 	if err != nil {
@@ -106,6 +73,9 @@ func ParseTerms(document []byte) (*Terms, error) {
 	}
 	if !bytes.Equal(canonical, document) {
 		return nil, errors.New("terms document is not canonical: it has an unsorted list or trailing bytes")
+	}
+	for i, c := range t.Criteria {
+		t.Criteria[i].IsNumeric = c.MayBeCode() && !slices.Contains(t.Criteria, NewCodeCriterion(c.Column))
 	}
 	return t, nil
 }
@@ -123,35 +93,19 @@ func (t *Terms) readLabels(in *cryptobyte.String, text *Text) bool {
 		return false
 	}
 	for _, field := range t.Fields {
-		if !readLabel(in, &text.FieldLabels, field.Name) {
+		var label string
+		if !readText(in, &label) {
 			return false
 		}
+		if label == "" {
+			continue
+		}
+		if text.FieldLabels == nil {
+			text.FieldLabels = make(map[string]string)
+		}
+		text.FieldLabels[field.Name] = label
 	}
 	return true
-}
-
-func (t *Terms) readColumnLabels(in *cryptobyte.String) bool {
-	for i := range t.Texts {
-		for _, c := range t.Criteria {
-			if !readLabel(in, &t.Texts[i].ColumnLabels, c.Column) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// readLabel stores the next text under name, unless it is empty.
-func readLabel(in *cryptobyte.String, labels *map[string]string, name string) bool {
-	var label string
-	ok := readText(in, &label)
-	if label != "" {
-		if *labels == nil {
-			*labels = make(map[string]string)
-		}
-		(*labels)[name] = label
-	}
-	return ok
 }
 
 // appendText appends a 16-bit length and value.

@@ -123,14 +123,6 @@ func (t *Terms) validateLabels(text Text) error {
 			return err
 		}
 	}
-	for _, column := range slices.Sorted(maps.Keys(text.ColumnLabels)) {
-		if !slices.ContainsFunc(t.Criteria, func(c Criterion) bool { return c.Column == column }) {
-			return fmt.Errorf("column %.80q has a label, but no criterion names it", column)
-		}
-		if err := ValidateText("label of column "+column, text.ColumnLabels[column], 0, MaxLabelSize); err != nil {
-			return err
-		}
-	}
 	return cmp.Or(ValidateText("title", text.Title, 0, MaxLabelSize), ValidateText("description", text.Description, 0, MaxDescriptionSize),
 		ValidateText("purpose label", text.PurposeLabel, 0, MaxLabelSize))
 }

@@ -43,29 +43,16 @@ def test_parsed_numbers_are_compared_by_value():
         meets_criterion("0,5", "<", "2")
 
 
-def test_criterion_of_terms_format_1_compares_decimals_by_value():
-    assert not meets_criterion("2.50", "!=", "2.5", is_numeric=True)
-    assert meets_criterion("2.50", "!=", "2.5")
-    assert not meets_criterion("01882", "!=", "1882", is_numeric=True)
-    assert meets_criterion("01882", "!=", "1882")
-
-
-@pytest.mark.parametrize(
-    ("comparison", "value", "expected"),
-    [
-        ("!=", "2.5", False),
-        ("=", "02", False),
-        ("!=", "2", False),
-        ("=", "2", True),
-        (">", "2.5", True),
-        ("=", "high", True),
-    ],
-)
-def test_terms_permit_another_format_only_if_criteria_keep_their_meaning(comparison, value, expected):
-    scope, criteria = Scope("research", frozenset({"dose"}), 0, "USD"), (("dose", comparison, value),)
-    first, second = (Terms(b"\x10fedfence/terms/%d" % number, scope, {}, criteria, 1, None, {}) for number in (1, 2))
-    assert first.permits_terms(first)
-    assert first.permits_terms(second) == second.permits_terms(first) == expected
+@pytest.mark.parametrize(("cell", "value"), [("2.50", "2.5"), ("01882", "1882")])
+def test_signed_criterion_is_exact_only_for_a_column_of_codes(cell, value):
+    scope, criterion = Scope("research", frozenset({"dose"}), 0, "USD"), ("dose", "!=", value)
+    numeric = Terms(b"", scope, {}, (criterion,), 1, None, {})
+    exact = Terms(b"", scope, {}, (criterion, ("dose", "!=", "∅")), 1, None, {})
+    assert not numeric.meets_criteria({"dose": cell})
+    assert all(exact.meets_criteria({"dose": other}) for other in (cell, 7, "A1"))
+    assert not exact.meets_criteria({"dose": value})
+    assert not numeric.permits_terms(exact)
+    assert not exact.permits_terms(numeric)
 
 
 def test_boolean_is_a_number_or_its_own_category():

@@ -59,8 +59,6 @@ type textRecord struct {
 	PurposeLabel command.UserText `json:"purpose_label"`
 	// FieldLabels has one element per field of the terms.
 	FieldLabels []command.UserText `json:"field_labels"`
-	// ColumnLabels has one element per criterion.
-	ColumnLabels []command.UserText `json:"column_labels"`
 }
 
 // ParseTermsRecord derives everything that it shows from the document that it hashes, if message has one.
@@ -100,9 +98,6 @@ func (t TermsRecord) newTextRecord(text protocol.Text) textRecord {
 	return textRecord{
 		Language: text.Language, Title: command.UserText(text.Title), Description: command.UserText(text.Description), PurposeLabel: command.UserText(cmp.Or(text.PurposeLabel, t.Purpose)),
 		FieldLabels: command.ConvertValues(t.Fields, func(name string) command.UserText { return command.UserText(cmp.Or(text.FieldLabels[name], name)) }),
-		ColumnLabels: command.ConvertValues(t.decoded.Criteria, func(c protocol.Criterion) command.UserText {
-			return command.UserText(cmp.Or(text.ColumnLabels[c.Column], c.Column))
-		}),
 	}
 }
 
@@ -147,11 +142,6 @@ func (t TermsRecord) printWording(writer io.Writer, text textRecord) {
 	for i, name := range t.Fields {
 		field, _ := t.decoded.FindField(name)
 		fmt.Fprintf(writer, "Data field:\t%s\n", formatLabel(text.FieldLabels[i], cmp.Or(formatColumns(field.Columns), "any columns that the model assigns to "+command.UserText(name))))
-	}
-	for i, criterion := range t.decoded.Criteria {
-		if column := command.UserText(criterion.Column); text.ColumnLabels[i] != column {
-			fmt.Fprintf(writer, "Column of a criterion:\t%s\n", formatLabel(text.ColumnLabels[i], column))
-		}
 	}
 	fmt.Fprintln(writer, "Description:")
 	text.Description.PrintQuoted(writer)

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"crypto/sha256"
-	"regexp"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -65,8 +64,6 @@ func (r *termsReader) readTexts(count uint64) (texts []string) {
 	return texts
 }
 
-var plainIntegerPattern = regexp.MustCompile(`^(0|-?[1-9][0-9]*)$`)
-
 func parseTerms(document []byte) (_ *terms, ok bool) {
 	const textsPerCriterion, textsPerLanguage = 3, 4
 	r := termsReader{input: document}
@@ -81,25 +78,13 @@ func parseTerms(document []byte) (_ *terms, ok bool) {
 		t.scope.Fields, t.columns[name] = append(t.scope.Fields, name), r.readTexts(r.readInteger(2))
 	}
 	t.criteria = r.readTexts(textsPerCriterion * r.readInteger(2))
-	// Format 1 compares a value such as 2.5 as a number, and format 2 as a code, so the tag is part of that operator.
-	for i := 0; i+textsPerCriterion <= len(t.criteria); i += textsPerCriterion {
-		operator, value := t.criteria[i+1], t.criteria[i+2]
-		if _, isNumber := protocol.ParseCellNumber(value); isNumber && (operator == "!=" || operator == "=" && !plainIntegerPattern.MatchString(value)) {
-			t.criteria[i+1] += tag
-		}
-	}
 	for count := r.readInteger(2); count > 0 && !r.isTruncated; count-- {
 		t.texts = append(t.texts, r.readTexts(textsPerLanguage)...)
 		for _, name := range t.scope.GetFields() {
 			t.labels[name] = append(t.labels[name], r.readText())
 		}
 	}
-	// Format 2 ends with a label for each language and criterion.
-	isLabeled := tag == "fedfence/terms/2"
-	if isLabeled {
-		t.texts = append(t.texts, r.readTexts(uint64(len(t.texts)/textsPerLanguage*len(t.criteria)/textsPerCriterion))...)
-	}
-	return t, (tag == "fedfence/terms/1" || isLabeled) && !r.isTruncated && r.input.Empty()
+	return t, tag == "fedfence/terms/1" && !r.isTruncated && r.input.Empty()
 }
 
 // keepsConsent reports whether a patient who agreed to t also agreed to next.

@@ -64,24 +64,3 @@ func TestNoiseBelowTheScaleOfItsChargeIsCaught(t *testing.T) {
 		require.Equal(t, expectedCount, c.violationCount)
 	}
 }
-
-func TestCriterionThatBecomesExactNeedsNewSignatures(t *testing.T) {
-	parseCriterionTerms := func(criterion protocol.Criterion, label string) *terms {
-		source := protocol.NewScopeTerms(protocol.Scope{Purpose: "research", Fields: []string{"dose"}, Currency: "USD"}, "Title", "Description", 1)
-		source.Criteria, source.Texts[0].ColumnLabels = []protocol.Criterion{criterion}, map[string]string{"dose": label}
-		document, err := source.Marshal()
-		require.NoError(t, err)
-		parsed, ok := parseTerms(document)
-		require.True(t, ok)
-		return parsed
-	}
-	for text, isNumeric := range map[string]bool{"dose != 2.5": true, "dose = 02": true, "dose != 2": true, "dose = 2": false, "dose > 2.5": false, "dose = high": false} {
-		criterion, err := protocol.ParseCriterion(text)
-		require.NoError(t, err)
-		next := parseCriterionTerms(criterion, "Dose")
-		criterion.IsNumeric = isNumeric
-		signed := parseCriterionTerms(criterion, "")
-		require.True(t, signed.keepsConsent(signed, false), text)
-		require.Equal(t, !isNumeric, signed.keepsConsent(next, true), text)
-	}
-}

@@ -101,8 +101,7 @@ func findRequiredVersion(message *fedfencev1.Command) (uint32, error) {
 
 // findValueVersion returns the first cluster version that permits the command's values in its fields.
 func findValueVersion(message *fedfencev1.Command) uint32 {
-	if message.GetExcludeMandates() != nil && isFromReviewer(message) ||
-		protocol.HasTermsFormat2(message.GetCreateStudy().GetTerms().GetDocument()) || protocol.HasTermsFormat2(message.GetAmendTerms().GetTerms().GetDocument()) {
+	if message.GetExcludeMandates() != nil && isFromReviewer(message) {
 		return QuotaClusterVersion
 	}
 	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 || protocol.IsTermsGrant(message.GetGrant().GetPayload()) {

@@ -6,9 +6,11 @@ import (
 )
 
 // areBudgetsSpent returns the value of Study.privacy_budgets_spent at the end of a round.
+// It is false where counts are withheld, because only eligible patients spend their budgets.
 func (r rules) areBudgetsSpent(study *fedfencev1.Study) bool {
 	limits, mandates := consent.GetPrivacy(study.Terms), r.getMandates(study.Id)
-	if r.ClusterVersion < QuotaClusterVersion || !limits.IsPrivate() {
+	if r.ClusterVersion < QuotaClusterVersion || !limits.IsPrivate() || study.LastRound.EstimatesCount ||
+		consent.RevealsEligibility(study.LastRound.Terms) {
 		return false
 	}
 	round, missingCount := consent.NewFutureRound(study.Terms), study.Terms.MinContributorCount

@@ -35,3 +35,14 @@ func TestStudyThatHadCriteriaEstimatesCountsAndReservesFullCohorts(t *testing.T)
 	}}))
 	s.requireRejected(s.newOpening(), reasonStudyNotActive, "cannot pay a full round")
 }
+
+func TestSpentBudgetsStopTrainingOnlyWithoutCriteria(t *testing.T) {
+	for _, criteria := range [][]protocol.Criterion{nil, {{Column: scopes[0].Fields[0], Operator: "=", Value: "0"}}} {
+		s := newScript(t)
+		terms := newTerms(scopes[0], protocol.Privacy{Budget: 10, Charge: 10}, "Other terms.")
+		terms.Criteria = criteria
+		s.approveAmendment(terms, false)
+		s.requireAccepted(s.newPublication(s.grantMandate()))
+		require.Equal(t, criteria == nil, s.getStudy().PrivacyBudgetsSpent)
+	}
+}

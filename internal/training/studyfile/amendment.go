@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 )
@@ -21,8 +22,12 @@ func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fe
 	if err := f.checkPrivacyKind(study); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
+	signed, err := client.ParseStudyTerms(study)
+	if err != nil {
+		return nil, err
+	}
 	approved := consent.GetApprovedConfig(study)
-	request, err := f.buildRequest(&amendedStudy{initialModel, approved, cmp.Or(study.GetTerms().GetMinContributorCount(), approved.GetMinContributorCount())})
+	request, err := f.buildRequest(&amendedStudy{initialModel, approved, cmp.Or(study.GetTerms().GetMinContributorCount(), approved.GetMinContributorCount()), signed})
 	if err = cmp.Or(err, f.checkPausedKey(study)); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}

@@ -1,6 +1,7 @@
 package studyfile_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/training/studyfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestAmendmentCarriesTheConfiguration(t *testing.T) {
@@ -40,5 +43,46 @@ func TestAmendmentCarriesTheConfiguration(t *testing.T) {
 		expected := proto.CloneOf(created.GetConfig())
 		test.change(expected)
 		require.Equal(t, expected.String(), amendment.GetConfig().String())
+	}
+}
+
+// amendTerms returns the terms that follow signed if the study file has the further key under terms.
+func amendTerms(t *testing.T, signed *protocol.Terms, key string) *protocol.Terms {
+	path, _ := writeStudy(t, strings.Replace(validDefinition, "schedule:", "  "+key+"\nschedule:", 1))
+	created, err := loadRequest(path)
+	require.NoError(t, err)
+	file, err := studyfile.LoadFile(path)
+	require.NoError(t, err)
+	message, err := consent.EncodeTerms(1, signed)
+	require.NoError(t, err)
+	amendment, err := file.BuildAmendment(&fedfencev1.Study{Terms: message, Config: created.GetConfig()}, created.GetInitialModel())
+	require.NoError(t, err)
+	terms, err := protocol.ParseTerms(amendment.GetTerms().GetDocument())
+	require.NoError(t, err)
+	return terms
+}
+
+func TestMoreContributionsAtTheSameEpsilonKeepConsent(t *testing.T) {
+	signed := loadTerms(t)
+	for count := uint64(36); count <= 140; count++ {
+		key := fmt.Sprintf("privacy: {epsilon: 4, max_contributions: %d}", count)
+		next := amendTerms(t, signed, key)
+		require.True(t, protocol.KeepsConsent(signed, next, false), key)
+		require.Equal(t, count, next.Privacy.Budget/next.Privacy.Charge)
+		require.Equal(t, next, amendTerms(t, next, key), "an unchanged file changes nothing")
+		signed = next
+	}
+	for _, epsilon := range []float64{3.999, 4.001} {
+		key := fmt.Sprintf("privacy: {epsilon: %v}", epsilon)
+		require.Equal(t, loadTerms(t, "schedule:", "  "+key+"\nschedule:").Privacy, amendTerms(t, signed, key).Privacy)
+	}
+}
+
+func TestAmendmentKeepsTheMeaningOfAnUnchangedCriterion(t *testing.T) {
+	signed := loadTerms(t)
+	signed.Criteria = []protocol.Criterion{{Column: "site", Operator: "!=", Value: "1", IsNumeric: true}}
+	require.Equal(t, signed, amendTerms(t, signed, "eligibility: [site != 1]"))
+	for _, criteria := range []string{"[site != 2]", "[site != 1, site != ∅]"} {
+		require.False(t, amendTerms(t, signed, "eligibility: "+criteria).Criteria[0].IsNumeric, criteria)
 	}
 }

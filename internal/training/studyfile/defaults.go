@@ -22,6 +22,7 @@ type amendedStudy struct {
 	initialModel        []byte
 	config              *fedfencev1.RoundConfig
 	minContributorCount uint32
+	terms               *protocol.Terms
 }
 
 // builder chooses the defaults that depend on other keys.

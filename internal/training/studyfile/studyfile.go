@@ -195,10 +195,14 @@ func (f *File) buildRequest(amended *amendedStudy) (*fedfencev1.CreateStudyReque
 	if b.model, b.spec, err = parseModel(file); err != nil {
 		return nil, fmt.Errorf("model.file: %w", err)
 	}
-	if b.privacy, err = d.Terms.Privacy.buildPrivacy(); err != nil {
+	signed := new(protocol.Terms)
+	if amended != nil {
+		signed = amended.terms
+	}
+	if b.privacy, err = d.Terms.Privacy.buildPrivacy(signed.Privacy); err != nil {
 		return nil, fmt.Errorf("terms: privacy: %w", err)
 	}
-	terms, err := d.Terms.buildTerms(d.Title, b.chooseMinContributorCount(), b.privacy, b.spec)
+	terms, err := d.Terms.buildTerms(d.Title, b.chooseMinContributorCount(), b.privacy, b.spec, signed.Criteria)
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}

@@ -77,23 +77,35 @@ func (p *privacyDefinition) UnmarshalYAML(decode func(any) error) error {
 	return nil
 }
 
-func (p privacyDefinition) buildPrivacy() (amounts protocol.Privacy, err error) {
+// buildPrivacy takes the current amounts of an amended study.
+func (p privacyDefinition) buildPrivacy(signed protocol.Privacy) (amounts protocol.Privacy, err error) {
 	if !p.isNone {
 		epsilon := cmp.Or(p.limits.Epsilon, new(float64(privacy.DefaultEpsilon)))
 		maxContributions := cmp.Or(p.limits.MaxContributions, new(wholeNumber(privacy.DefaultMaxContributions)))
 		amounts.Budget, amounts.Charge, err = privacy.ComputeBudget(*epsilon, uint64(*maxContributions))
 	}
+	// A budget is rounded down by less than max_contributions. That alone must not change the signed one.
+	if err == nil && amounts.IsPrivate() && signed.IsPrivate() {
+		const maxRelativeRounding = 1e-4
+		count, difference := amounts.Budget/amounts.Charge, max(amounts.Budget, signed.Budget)-min(amounts.Budget, signed.Budget)
+		isRounding := difference < max(count, signed.Budget/signed.Charge) || amounts.Budget > signed.Budget && float64(difference) < maxRelativeRounding*float64(signed.Budget)
+		if charge := signed.Budget / count; isRounding && charge > 0 && signed.Budget/charge == count {
+			amounts = protocol.Privacy{Budget: signed.Budget, Charge: charge}
+		}
+	}
 	return amounts, err
 }
 
-// buildTerms takes the Spec of a built-in model, or nil.
-func (d termsDefinition) buildTerms(title string, minContributorCount uint32, amounts protocol.Privacy, spec *train.Spec) (_ *fedfencev1.Terms, err error) {
+// buildTerms takes the Spec of a built-in model, or nil, and the current criteria of an amended study.
+func (d termsDefinition) buildTerms(
+	title string, minContributorCount uint32, amounts protocol.Privacy, spec *train.Spec, signed []protocol.Criterion,
+) (_ *fedfencev1.Terms, err error) {
 	terms := &protocol.Terms{Purpose: d.Purpose, Compensation: uint64(d.Compensation), Currency: d.Currency, MinContributorCount: minContributorCount}
 	terms.Privacy = amounts
 	if terms.Fields, err = d.buildFields(spec); err != nil {
 		return nil, err
 	}
-	if terms.Criteria, err = d.buildCriteria(spec); err != nil {
+	if terms.Criteria, err = d.buildCriteria(spec, signed); err != nil {
 		return nil, fmt.Errorf("eligibility: %w", err)
 	}
 	if terms.Texts, err = d.buildTexts(title, terms); err != nil {
@@ -102,16 +114,23 @@ func (d termsDefinition) buildTerms(title string, minContributorCount uint32, am
 	return consent.EncodeTerms(1, terms)
 }
 
-func (d termsDefinition) buildCriteria(spec *train.Spec) (criteria []protocol.Criterion, err error) {
+func (d termsDefinition) buildCriteria(spec *train.Spec, signed []protocol.Criterion) (criteria []protocol.Criterion, err error) {
 	for _, text := range d.Eligibility {
 		criterion, err := protocol.ParseCriterion(text)
-		if err == nil && spec != nil {
+		if err == nil && spec != nil && criterion != protocol.NewCodeCriterion(criterion.Column) {
 			err = spec.CheckCriterion(criterion)
 		}
 		if err != nil {
 			return nil, err
 		}
 		criteria = append(criteria, criterion)
+	}
+	for _, criterion := range criteria {
+		// A criterion that patients signed as a comparison of numbers keeps that meaning.
+		criterion.IsNumeric = true
+		if codes := protocol.NewCodeCriterion(criterion.Column); criterion.MayBeCode() && !slices.Contains(signed, criterion) && !slices.Contains(criteria, codes) {
+			criteria = append(criteria, codes)
+		}
 	}
 	return criteria, nil
 }
@@ -159,17 +178,20 @@ func (d termsDefinition) buildTexts(title string, terms *protocol.Terms) ([]prot
 	if strings.Contains(d.Purpose, ":") && strings.TrimSpace(d.Text.PurposeLabel) == "" {
 		return nil, fmt.Errorf("purpose %q is a code, which requires a purpose_label that patients can read", d.Purpose)
 	}
+	if err := d.Text.validateColumnLabels(terms.Criteria); err != nil {
+		return nil, err
+	}
 	texts := []protocol.Text{d.Text.buildText(cmp.Or(d.Language, protocol.UndeterminedLanguage), title)}
 	for _, language := range slices.Sorted(maps.Keys(d.Translations)) {
 		text := d.Translations[language].Text.buildText(language, d.Translations[language].Title)
 		isMissing := map[string]bool{"title": text.Title == "", "description": text.Description == "", "purpose_label": text.PurposeLabel == ""}
 		for _, criterion := range terms.Criteria {
-			isMissing["column_labels."+criterion.Column] = text.ColumnLabels[criterion.Column] == ""
+			isMissing["column_labels."+criterion.Column] = cleanLabels(d.Translations[language].Text.ColumnLabels)[criterion.Column] == ""
 		}
 		for _, field := range terms.Fields {
 			isMissing["field_labels."+field.Name] = text.FieldLabels[field.Name] == ""
 		}
-		if err := checkRequiredKeys(isMissing); err != nil {
+		if err := cmp.Or(checkRequiredKeys(isMissing), d.Translations[language].Text.validateColumnLabels(terms.Criteria)); err != nil {
 			return nil, fmt.Errorf("translations.%s: %w", language, err)
 		}
 		texts = append(texts, text)
@@ -177,17 +199,36 @@ func (d termsDefinition) buildTexts(title string, terms *protocol.Terms) ([]prot
 	return texts, nil
 }
 
-// buildText normalizes the text, so that an editor that stores accents differently does not cause an amendment.
-func (d textDefinition) buildText(language, title string) protocol.Text {
-	cleanLabels := func(labels map[string]string) map[string]string {
-		cleaned := make(map[string]string)
-		for name, label := range labels {
-			cleaned[cells.CleanText(name)] = cells.CleanText(label)
+func (d textDefinition) validateColumnLabels(criteria []protocol.Criterion) error {
+	labels := cleanLabels(d.ColumnLabels)
+	for _, column := range slices.Sorted(maps.Keys(labels)) {
+		if !slices.ContainsFunc(criteria, func(c protocol.Criterion) bool { return c.Column == column }) {
+			return fmt.Errorf("column %.80q has a label, but no criterion names it", column)
 		}
-		return cleaned
+		if label := labels[column]; label == "" || strings.Contains(label, "\n") {
+			return fmt.Errorf("column %.80q has the label %.80q, expected one line of text", column, label)
+		}
+	}
+	return nil
+}
+
+func cleanLabels(labels map[string]string) map[string]string {
+	cleaned := make(map[string]string)
+	for name, label := range labels {
+		cleaned[cells.CleanText(name)] = cells.CleanText(label)
+	}
+	return cleaned
+}
+
+// buildText normalizes the text, so that an editor that stores accents differently does not cause an amendment.
+// Column labels become the last lines of the description, which devices of every release show.
+func (d textDefinition) buildText(language, title string) protocol.Text {
+	lines, labels := []string{cells.CleanText(d.Description), ""}, cleanLabels(d.ColumnLabels)
+	for _, column := range slices.Sorted(maps.Keys(labels)) {
+		lines = append(lines, column+": "+labels[column])
 	}
 	return protocol.Text{
-		Language: language, Title: cells.CleanText(title), Description: cells.CleanText(d.Description), PurposeLabel: cells.CleanText(d.PurposeLabel),
-		FieldLabels: cleanLabels(d.FieldLabels), ColumnLabels: cleanLabels(d.ColumnLabels),
+		Language: language, Title: cells.CleanText(title), Description: strings.TrimSuffix(strings.Join(lines, "\n"), "\n"),
+		PurposeLabel: cells.CleanText(d.PurposeLabel), FieldLabels: cleanLabels(d.FieldLabels),
 	}
 }

@@ -146,3 +146,18 @@ func TestAmendmentAcceptsAStudyWithExactStatistics(t *testing.T) {
 	require.NoError(t, amendShiftedStudy(0.4))
 	require.ErrorContains(t, amendShiftedStudy(2), "their statistics")
 }
+
+func TestColumnLabelsAndCodesKeepTheReleasedTermsFormat(t *testing.T) {
+	terms := loadTerms(t, "schedule:", "  eligibility: [age >= 40, dx = 345.10]\n  column_labels: {age: Age in years, dx: Diagnosis}\nschedule:")
+	document, err := terms.Marshal()
+	require.NoError(t, err)
+	require.Contains(t, string(document), "fedfence/terms/1")
+	require.Equal(t, "Trains on your nights.\n\nage: Age in years\ndx: Diagnosis", terms.Texts[0].Description)
+	require.Equal(t, protocol.NewCodeCriterion("dx"), terms.Criteria[1])
+
+	spec, err := train.Definition{Architecture: "linear", Label: "y > 0", Ranges: map[string][]float64{"age": {0, 100}}}.BuildSpec("")
+	require.NoError(t, err)
+	table, err := spec.LoadRecords([]string{"age", "dx", "y"}, [][]string{{"50", "345.1", "0"}, {"60", "345.10", "1"}}, terms.Criteria)
+	require.NoError(t, err)
+	require.Equal(t, []float32{60}, table.ReadField("age")["age"])
+}

@@ -89,7 +89,7 @@ def meets_criterion(
 ) -> bool:
     """An unknown cell meets no criterion, unless it is `value` itself. Only numbers are ordered.
 
-    With `is_numeric`, a value such as 2.5 equals the cell 2.50. Terms of format 1 were signed with that meaning.
+    With `is_numeric`, a value such as 2.5 equals the cell 2.50. That applies unless the terms declare codes.
     """
     if not isinstance(cell, str):
         decimal_separator = "."

@@ -5,13 +5,15 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
-from fedfence.cells import may_be_code, meets_criterion
+from fedfence.cells import meets_criterion
 from fedfence.encoding import JsonObject, Reader, decode_base64
 from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.privacy import Privacy
 from fedfence.scope import Scope
 
-_TERMS_TAG, _LABELED_TERMS_TAG = "fedfence/terms/1", "fedfence/terms/2"
+_TERMS_TAG = "fedfence/terms/1"
+# With this operator and value, terms declare that a column holds codes, which are compared exactly.
+_CODE_COMPARISON = ("!=", "∅")
 
 
 @dataclass(frozen=True)
@@ -22,8 +24,6 @@ class Text:
     description: str
     purpose_label: str
     field_labels: dict[str, str]
-    column_labels: dict[str, str] = field(default_factory=dict)
-    """Of the columns of the criteria."""
 
 
 @dataclass(frozen=True)
@@ -52,8 +52,8 @@ class Terms:
             return reader.read_bytes(reader.read_struct("H")[0]).decode()
 
         with report_malformed("terms document"):
-            if (tag := reader.read_text()) not in (_TERMS_TAG, _LABELED_TERMS_TAG):
-                raise InvalidDataError(f"tag is {tag!r}, expected {_TERMS_TAG!r} or {_LABELED_TERMS_TAG!r}")
+            if (tag := reader.read_text()) != _TERMS_TAG:
+                raise InvalidDataError(f"tag is {tag!r}, expected {_TERMS_TAG!r}")
             purpose, (compensation,), currency = read_text(), reader.read_struct("Q"), read_text()
             min_contributor_count, budget, charge = reader.read_struct("IQQ")
             columns = {read_text(): tuple(read_text() for _ in read_indexes()) for _ in read_indexes()}
@@ -64,9 +64,6 @@ class Terms:
                 )
                 for _ in read_indexes()
             }
-            for text in texts.values():
-                for column, _, _ in criteria:
-                    text.column_labels[column] = (read_text() if tag == _LABELED_TERMS_TAG else "") or column
             if reader.count_remaining() or not texts:
                 raise InvalidDataError("it has trailing bytes, or no text")
         scope = Scope(purpose, frozenset(columns), compensation, currency)
@@ -86,21 +83,17 @@ class Terms:
         primary = language.partition("-")[0]
         return self.texts[min(self.texts, key=lambda tag: (tag != language, tag.partition("-")[0] != primary))]
 
-    def _has_format_1(self) -> bool:
-        return self.document[1:].startswith(_TERMS_TAG.encode())
-
     def meets_criteria(self, record: Mapping[str, Any], decimal_separator: Literal[".", ","] = ".") -> bool:
         """Return whether a record, which has a value for each column of `criteria`, is eligible."""
-        is_numeric = self._has_format_1()
+        codes = {criterion[0] for criterion in self.criteria if criterion[1:] == _CODE_COMPARISON}
         return all(
-            meets_criterion(record[column], comparison, value, decimal_separator, is_numeric=is_numeric)
+            meets_criterion(record[column], comparison, value, decimal_separator, is_numeric=column not in codes)
             for column, comparison, value in self.criteria
         )
 
     def permits_terms(self, other: "Terms") -> bool:
         """Return whether `other` is the same or narrower. Only the ledger knows whether a new text was reviewed."""
         own, privacy = self.privacy, other.privacy
-        depends_on_format = any(may_be_code(comparison, value) for _, comparison, value in self.criteria)
         return (
             self.scope.permits_use(other.scope)
             and all(
@@ -108,7 +101,6 @@ class Terms:
                 for name, columns in other.columns.items()
             )
             and other.criteria == self.criteria
-            and (not depends_on_format or other._has_format_1() == self._has_format_1())
             and other.min_contributor_count >= self.min_contributor_count
             and (own is None or (privacy is not None and privacy.budget <= own.budget and privacy.charge <= own.charge))
         )
