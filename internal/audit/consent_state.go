@@ -99,7 +99,9 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		}
 		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
 		s.Summary.RestoreCount++
-		s.Nodes = nodeState{}
+		if s.Nodes = (nodeState{}); s.FormatVersion >= quotaFormatVersion {
+			s.Credentials.resetCredentials(s.TimeMs)
+		}
 	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss: // They affect no rule.
 	case *fedfencev1.Command_RotateSecret:
 		err = s.Nodes.rotateSecret(kind.RotateSecret)

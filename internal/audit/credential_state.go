@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
@@ -31,6 +32,15 @@ func (c credentialState) revokeCredentials(revocation *fedfencev1.RevokeCredenti
 	for serialNumber := range c[holder] {
 		if revoked == "" || revoked == serialNumber {
 			c[holder][serialNumber] = 0
+		}
+	}
+}
+
+// resetCredentials keeps only the owners whose studies had stopped. No certificate is valid after a restore.
+func (c credentialState) resetCredentials(timeMs int64) {
+	for holder := range c {
+		if owner, isOwner := strings.CutPrefix(holder, ownerPrefix); !isOwner || c.checkOwner(owner, timeMs) == nil {
+			delete(c, holder)
 		}
 	}
 }

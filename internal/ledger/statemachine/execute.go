@@ -59,6 +59,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_Restore:
 		t.suspendMandates()
 		t.resetNodeTrust()
+		t.resetCredentials()
 	case *fedfencev1.Command_RegistrarRevoke:
 		if kind.RegistrarRevoke.ClosesAccount {
 			t.closeAccount(c.patient)
