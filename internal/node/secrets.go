@@ -2,7 +2,9 @@ package node
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/mod/sumdb/note"
@@ -105,7 +107,7 @@ func (c *Config) ApplyTrust(trust *fedfencev1.NodeTrust) {
 	c.ServerList.trust.Store(trust)
 	c.Logger.Info("applied a secret rotation", "secret_generation", c.GetSecrets().Generation, "revoked_nodes", ListRevokedNames(trust))
 
-	// The ledger keeps the ciphertext, but a renewed credential cannot decrypt it.
+	// The ledger keeps the ciphertext, but a credential that an earlier release renewed cannot decrypt it.
 	settings, err := LoadSettings(c.trust.directory)
 	if err == nil {
 		settings.AddRevokedNodes(trust)
@@ -119,18 +121,22 @@ func (c *Config) ApplyTrust(trust *fedfencev1.NodeTrust) {
 
 func (c *Config) adoptSecret(rotation *fedfencev1.RotateSecret) (err error) {
 	secret := &pki.RoleSecret{Cluster: c.Cluster.ID, Role: c.Role, Generation: rotation.GetGeneration()}
+	content, readErr := os.ReadFile(c.credential.path)
+	keys := append(pki.ParseKeys(content), c.GetCredential().PrivateKey)
 	for _, sealed := range rotation.GetSealedSecrets() {
 		if sealed.GetNodeName() != c.Name {
 			continue
 		}
-		if secret.Value, err = secret.OpenValue(c.GetCredential(), sealed.GetCiphertext()); err == nil {
-			var settings Settings
-			settings.SetSecret(secret, rotation.GetCheckpointCertificate())
-			return c.useSecrets(&settings)
+		for _, key := range keys {
+			if secret.Value, err = secret.OpenValue(key, sealed.GetCiphertext()); err == nil {
+				var settings Settings
+				settings.SetSecret(secret, rotation.GetCheckpointCertificate())
+				return c.useSecrets(&settings)
+			}
 		}
 	}
-	return fmt.Errorf("generation %d of the %s secret is not encrypted to the credential of %s: "+
-		"run 'fedfence node rotate-secret %[2]s' in the cluster directory that issued it", secret.Generation, c.Role, c.Name)
+	return errors.Join(readErr, fmt.Errorf("generation %d of the %s secret is not encrypted to the credential of %s: "+
+		"run 'fedfence node rotate-secret %[2]s' in the cluster directory that issued it", secret.Generation, c.Role, c.Name))
 }
 
 func (c *Config) newGenerationGauge() prometheus.Collector {

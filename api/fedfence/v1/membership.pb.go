@@ -159,6 +159,8 @@ type AggregatorPresence struct {
 	LinkLimit *ResourceLimit `protobuf:"bytes,9,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
 	// That of the role's secret which the aggregator uses.
 	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
+	// That of the certificate which the aggregator uses, big-endian.
+	CertificateSerialNumber []byte `protobuf:"bytes,61,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
 	// The bits of the device protocol's optional encodings that the aggregator supports.
 	Encodings     uint32 `protobuf:"varint,70,opt,name=encodings,proto3" json:"encodings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -251,6 +253,13 @@ func (x *AggregatorPresence) GetSecretGeneration() uint32 {
 	return 0
 }
 
+func (x *AggregatorPresence) GetCertificateSerialNumber() []byte {
+	if x != nil {
+		return x.CertificateSerialNumber
+	}
+	return nil
+}
+
 func (x *AggregatorPresence) GetEncodings() uint32 {
 	if x != nil {
 		return x.Encodings
@@ -334,7 +343,7 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\";\n" +
 	"\n" +
 	"Membership\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xfd\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb9\x03\n" +
 	"\x12AggregatorPresence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
@@ -344,7 +353,8 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\tcpu_limit\x18\b \x01(\v2\x1a.fedfence.v1.ResourceLimitR\bcpuLimit\x129\n" +
 	"\n" +
 	"link_limit\x18\t \x01(\v2\x1a.fedfence.v1.ResourceLimitR\tlinkLimit\x12+\n" +
-	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12\x1c\n" +
+	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12:\n" +
+	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\x12\x1c\n" +
 	"\tencodings\x18F \x01(\rR\tencodings\"m\n" +
 	"\rResourceLimit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +

@@ -84,6 +84,7 @@ func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
 			Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address, Encodings: uint32(protocol.AllEncodings),
 			DeclinesCoordination: s.coordinator.DeclinesCoordination(), SecretGeneration: s.config.GetSecrets().Generation,
 		}
+		request.Presence.CertificateSerialNumber = s.config.GetCredential().Leaf.SerialNumber.Bytes()
 		request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
 	}
 	return request

@@ -3,8 +3,10 @@ package operator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -92,18 +96,38 @@ func writeCredential(cmd *cobra.Command, path string, write func(expiry time.Tim
 	if err != nil {
 		return err
 	}
-	certificate, err := write(expiry)
+	previousPath, err := copyOwnCredential(cmd, path)
 	if err != nil {
 		return err
 	}
-	if slices.Contains(pki.ClientRoles, certificate.Role) {
-		registerIfReachable(cmd, path, certificate)
+	certificate, err := write(expiry)
+	isUnregistered := err == nil && slices.Contains(pki.ClientRoles, certificate.Role) && !registerIfReachable(cmd, path, previousPath, certificate)
+	if previousPath != "" && !isUnregistered {
+		err = errors.Join(err, os.Remove(previousPath))
+	}
+	if err != nil {
+		return err
 	}
 	record := newCredentialRecord(certificate, false, time.Now())
 	record.File = command.UserText(path)
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "File:\t%s\nHolder:\t%v\nExpires:\t%s\nSerial number:\t%s\n", record.File, certificate.Identity, command.FormatTime(record.ExpiryMs), record.SerialNumber)
 	})
+}
+
+// copyOwnCredential returns the path of a new copy of the file at path if the command itself uses that, and otherwise "".
+// If its holder was ever revoked by name, the renewal is refused until the previous credential has registered it.
+func copyOwnCredential(cmd *cobra.Command, path string) (string, error) {
+	own, ownErr := command.LoadCredential(cmd, pki.RoleOperator)
+	if replaced, _, err := pki.LoadCredential(path); ownErr != nil || err != nil || !replaced.Leaf.Equal(own.Leaf) {
+		return "", nil //nolint:nilerr // The write or the registration reports an unusable file.
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	copyPath := fmt.Sprintf("%s.%x", jsonfile.ResolvePath(path), own.Leaf.SerialNumber.Bytes())
+	return copyPath, durable.WriteFile(copyPath, data, 0o600)
 }
 
 // completeClientRole completes the first argument with a role.

@@ -46,12 +46,27 @@ func describeCertificate(certificate provision.Certificate) *fedfencev1.Credenti
 }
 
 // registerIfReachable gives up after two attempts per replica, because the certificate authority may be kept offline.
-func registerIfReachable(cmd *cobra.Command, path string, certificate provision.Certificate) {
-	if err := command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+// previousPath, unless empty, has the credential that the command used before it renewed its own.
+func registerIfReachable(cmd *cobra.Command, path, previousPath string, certificate provision.Certificate) bool {
+	register := func(ctx context.Context, exchange *client.Client) error {
 		return exchange.RegisterCredential(ctx, describeCertificate(certificate), client.MaxAttempts(2*len(exchange.Cluster().Ledgers)))
-	}); err != nil {
-		cause, _, _ := strings.Cut(err.Error(), "\n")
-		fmt.Fprintf(cmd.ErrOrStderr(), "The ledger has not recorded the credential: %s\nIf %v owns studies or was revoked before, run 'fedfence credential register %s'.\n",
-			command.UserText(cause), certificate.Identity, command.UserText(command.QuoteArgument(path)))
 	}
+	var err error
+	arguments := command.QuoteArgument(path)
+	if previousPath == "" {
+		err = command.RunWithClient(cmd, pki.RoleOperator, register)
+	} else {
+		err = command.RunWithCredential(cmd, previousPath, register)
+		arguments += " --credential " + command.QuoteArgument(previousPath)
+	}
+	if err == nil {
+		return true
+	}
+	cause, _, _ := strings.Cut(err.Error(), "\n")
+	fmt.Fprintf(cmd.ErrOrStderr(), "The ledger has not recorded the credential: %s\nIf %v owns studies or was revoked before, run 'fedfence credential register %s'.\n",
+		command.UserText(cause), certificate.Identity, command.UserText(arguments))
+	if previousPath != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Once the new credential works, delete the previous one, %s.\n", command.UserText(previousPath))
+	}
+	return false
 }

@@ -64,7 +64,11 @@ func (r *rotation) commitRotation(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(command.ConvertValues(r.listRemainingNodes(status), prepared.CheckRecipient)...); err != nil {
+	names := r.listRemainingNodes(status)
+	for i, reported := range r.fetchSecretStates(ctx, status, names) {
+		err = errors.Join(err, prepared.CheckRecipient(names[i], reported.GetCertificateSerialNumber()))
+	}
+	if err != nil {
 		return err
 	}
 	// A voter goes first, because the leader refuses a removal that would leave no majority.
@@ -144,8 +148,8 @@ func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
 		}
 		names := r.listRemainingNodes(status)
 		r.record.AdoptedNodes, r.record.PendingNodes = []command.UserText{}, []command.UserText{}
-		for i, generation := range r.fetchGenerations(ctx, status, names) {
-			if generation >= r.record.Generation {
+		for i, reported := range r.fetchSecretStates(ctx, status, names) {
+			if reported.GetSecretGeneration() >= r.record.Generation {
 				r.record.AdoptedNodes = append(r.record.AdoptedNodes, command.UserText(names[i]))
 			} else {
 				r.record.PendingNodes = append(r.record.PendingNodes, command.UserText(names[i]))
@@ -160,25 +164,29 @@ func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
 	}
 }
 
-// fetchGenerations returns 0 for a node that does not answer.
-func (r *rotation) fetchGenerations(ctx context.Context, status *fedfencev1.GetClusterStatusResponse, names []string) []uint32 {
-	generations := make([]uint32, len(names))
+// secretState is what a replica's status and an aggregator's presence have in common.
+type secretState interface {
+	GetSecretGeneration() uint32
+	GetCertificateSerialNumber() []byte
+}
+
+// fetchSecretStates returns an empty state for a node that does not answer.
+func (r *rotation) fetchSecretStates(ctx context.Context, status *fedfencev1.GetClusterStatusResponse, names []string) []secretState {
+	states := make([]secretState, len(names))
 	var group sync.WaitGroup
 	for i, name := range names {
+		states[i] = new(fedfencev1.AggregatorPresence)
 		for _, presence := range status.GetAggregators() {
 			if presence.GetName() == name {
-				generations[i] = presence.GetSecretGeneration()
+				states[i] = presence
 			}
 		}
 		if r.target.Role == pki.RoleLedger {
-			group.Go(func() {
-				replica, _ := getReplicaStatus(ctx, r.exchange, name)
-				generations[i] = replica.GetSecretGeneration()
-			})
+			group.Go(func() { states[i], _ = getReplicaStatus(ctx, r.exchange, name) })
 		}
 	}
 	group.Wait()
-	return generations
+	return states
 }
 
 func (r RotationRecord) printText(writer io.Writer) {

@@ -9,7 +9,6 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -61,11 +60,11 @@ func (s *RoleSecret) SealValue(certificate *x509.Certificate) ([]byte, error) {
 	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), s.encodeContext(), s.Value)
 }
 
-// OpenValue returns the Value that SealValue encrypted to the certificate of credential.
-func (s *RoleSecret) OpenValue(credential *tls.Certificate, ciphertext []byte) ([]byte, error) {
-	key, isECDSA := credential.PrivateKey.(*ecdsa.PrivateKey)
+// OpenValue returns the Value that SealValue encrypted to a certificate of privateKey.
+func (s *RoleSecret) OpenValue(privateKey crypto.PrivateKey, ciphertext []byte) ([]byte, error) {
+	key, isECDSA := privateKey.(*ecdsa.PrivateKey)
 	if !isECDSA {
-		return nil, fmt.Errorf("credential has a key of type %T, expected ECDSA", credential.PrivateKey)
+		return nil, fmt.Errorf("credential has a key of type %T, expected ECDSA", privateKey)
 	}
 	exchangeKey, err := key.ECDH()
 	if err != nil {

@@ -75,6 +75,13 @@ func (i issuer) writeCredential(path string, identity pki.Identity, expiry time.
 	if err := writeSecretFile(recordPath, pki.EncodeCertificate(certificate.Raw)); err != nil {
 		return Certificate{}, err
 	}
+	if identity.Role.GetServerName() != "" {
+		previous, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return Certificate{}, err
+		}
+		credential = append(credential, pki.EncodePreviousKeys(previous)...)
+	}
 	return certificate, writeSecretFile(path, credential)
 }
 

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,8 +22,9 @@ type Rotation struct {
 	Signed  *fedfencev1.SignedPayload
 	Command *fedfencev1.RotateSecret
 
-	directory string
-	secret    *pki.RoleSecret
+	directory  string
+	secret     *pki.RoleSecret
+	recipients []Certificate
 }
 
 // PrepareRotation draws the secret that follows trust's, and encrypts it to each unexpired certificate of the role
@@ -65,16 +67,21 @@ func (r *Rotation) sealSecret(revokedNames []string) error {
 		if err != nil {
 			return err
 		}
+		r.recipients = append(r.recipients, certificate)
 		r.Command.SealedSecrets = append(r.Command.SealedSecrets, &fedfencev1.SealedSecret{NodeName: certificate.Name, Ciphertext: ciphertext})
 	}
 	return nil
 }
 
-// CheckRecipient returns an error unless the secret is encrypted to a certificate of the named node.
-func (r *Rotation) CheckRecipient(name string) error {
-	if !slices.ContainsFunc(r.Command.SealedSecrets, func(sealed *fedfencev1.SealedSecret) bool { return sealed.NodeName == name }) {
+// CheckRecipient returns an error unless the secret is encrypted to the named node's certificate with serialNumber, or to any if that is empty.
+func (r *Rotation) CheckRecipient(name string, serialNumber []byte) error {
+	if !slices.ContainsFunc(r.recipients, func(c Certificate) bool { return c.Name == name }) {
 		return fmt.Errorf("%s has no unexpired certificate of node %s: use the copy of the cluster directory that added it",
 			getCertificateDirectory(r.directory), name)
+	}
+	if len(serialNumber) > 0 && !slices.ContainsFunc(r.recipients, func(c Certificate) bool { return bytes.Equal(c.SerialNumber.Bytes(), serialNumber) }) {
+		return fmt.Errorf("%s lacks the certificate %x that node %s uses: use the copy of the cluster directory that renewed it",
+			getCertificateDirectory(r.directory), serialNumber, name)
 	}
 	return nil
 }
