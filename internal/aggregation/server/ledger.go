@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -50,6 +51,8 @@ type session struct {
 // is reachable, and otherwise any replica that reaches it.
 type ledgerLink struct {
 	httpClient *http.Client
+	// isUnreachable is set from a heartbeat that no replica answered until the next answer.
+	isUnreachable atomic.Bool
 
 	mu       sync.Mutex
 	replicas []*replica
@@ -133,8 +136,13 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 	l.mu.Unlock()
 	attempts, hedge := make(chan heartbeatAttempt, len(idle)), time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
+	delay := hedgeDelay
+	if l.isUnreachable.Load() {
+		// Replicas that start wait only briefly for known_position, so a silent replica must not delay it.
+		delay = retryDelay
+	}
 	startAttempt := func() {
-		if hedge.Reset(hedgeDelay); len(idle) > 0 {
+		if hedge.Reset(delay); len(idle) > 0 {
 			attempt := heartbeatAttempt{replica: idle[0], requestedAt: time.Now()}
 			idle = idle[1:]
 			go func() {
@@ -150,6 +158,7 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 			startAttempt()
 		case attempt := <-attempts:
 			if l.recordAttempt(attempt); attempt.err == nil {
+				l.isUnreachable.Store(false)
 				return attempt.response, attempt.requestedAt, nil
 			}
 			idle = append(idle, attempt.replica)
@@ -159,6 +168,7 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 			case len(idle) < cap(attempts):
 				hedge.Reset(retryDelay)
 			default:
+				l.isUnreachable.Store(true)
 				return nil, time.Time{}, fmt.Errorf("heartbeat to %s: %w", attempt.address, attempt.err)
 			}
 		}

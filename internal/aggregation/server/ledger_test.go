@@ -64,6 +64,33 @@ func TestHeartbeatSucceedsWhileAnyReplicaAnswers(t *testing.T) {
 	}
 }
 
+// recoveringReplica refuses each heartbeat, and records when it arrived.
+type recoveringReplica struct {
+	fedfencev1connect.RoundServiceClient
+	arrivalTimes []time.Time
+}
+
+func (r *recoveringReplica) Heartbeat(context.Context, *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
+	r.arrivalTimes = append(r.arrivalTimes, time.Now())
+	return nil, errors.New("replica is recovering")
+}
+
+func TestSilentReplicasDoNotDelayEvidenceForRecoveringOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, recovering := newLedgerLink(nil, []protocol.Server{{Address: "a"}, {Address: "b"}, {Address: "c"}}), new(recoveringReplica)
+		link.replicas[0].rounds, link.replicas[1].rounds, link.replicas[2].rounds = delayedReplica{delay: time.Hour}, delayedReplica{delay: time.Hour}, recovering
+		for range 3 {
+			link.startSessionLocked(link.replicas[0])
+			link.replicas[1].failedAt = time.Time{}
+			_, _, err := link.sendHeartbeat(t.Context(), nil)
+			require.Error(t, err)
+		}
+		for i, arrivalTime := range recovering.arrivalTimes[1:] {
+			require.Less(t, arrivalTime.Sub(recovering.arrivalTimes[i]), 100*time.Millisecond)
+		}
+	})
+}
+
 func TestLoadSeparatesLocalReplicasAndExpiresReports(t *testing.T) {
 	loads, now := newLedgerLoads(false), time.Now()
 	loads.meter.Cores = machine.CoreSet{BootID: "local", Indexes: []uint64{0}}

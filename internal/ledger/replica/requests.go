@@ -94,6 +94,11 @@ func (r *Replica) SendHeartbeat(ctx context.Context, request *v1.HeartbeatReques
 	return response.GetHeartbeat(), err
 }
 
+// ObservePosition records that an aggregator has seen the record at position, which may be evidence of a rollback. It does not wait.
+func (r *Replica) ObservePosition(position uint64) {
+	r.stepCore(func() { r.core.ObservePosition(position) })
+}
+
 // RequestHold delays consent writes that end a mandate in the manifest until the round's
 // Publish or AbortRound is proposed, or until the timeout.
 func (r *Replica) RequestHold(ctx context.Context, request *v1.HoldRequest) (*v1.HoldResponse, error) {

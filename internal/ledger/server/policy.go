@@ -93,7 +93,7 @@ var policies = map[string]policy{
 
 	rpc.RoundServiceFollowProcedure:     {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes},
 	rpc.RoundServiceWatchLoadProcedure:  {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes},
-	rpc.RoundServiceHeartbeatProcedure:  {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.RoundServiceHeartbeatProcedure:  {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
 	rpc.RoundServiceCommitProcedure:     {lane: nodeLane, roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
 	rpc.RoundServiceHoldProcedure:       {lane: nodeLane, roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
 	rpc.RoundServiceStageModelProcedure: {lane: nodeLane, roles: aggregators, maxRequestBytes: modelstore.MaxDerivationBytes, timeout: transferTimeout},

@@ -62,6 +62,10 @@ func (s *server) hasLeader() bool {
 }
 
 func (s roundService) Heartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
+	if !s.replica.IsServing() {
+		s.replica.ObservePosition(request.GetKnownPosition())
+		return nil, errRecovering
+	}
 	if presence := request.GetPresence(); presence != nil {
 		presence.Name = getCaller(ctx).Name
 	}

@@ -35,9 +35,11 @@ type Identity struct {
 	LogLost bool `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
 	// The admission that assigned raft_id, unless the bootstrap did. If the leader then loses
 	// its disk, this may be the only proof that the membership with raft_id is committed.
-	Admission     *Admission `protobuf:"bytes,6,opt,name=admission,proto3" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission *Admission `protobuf:"bytes,6,opt,name=admission,proto3" json:"admission,omitempty"`
+	// A ledger position beyond the log that an aggregator reported while there was no leader. Recovery clears it.
+	ReportedPosition uint64 `protobuf:"varint,7,opt,name=reported_position,json=reportedPosition,proto3" json:"reported_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -110,6 +112,13 @@ func (x *Identity) GetAdmission() *Admission {
 		return x.Admission
 	}
 	return nil
+}
+
+func (x *Identity) GetReportedPosition() uint64 {
+	if x != nil {
+		return x.ReportedPosition
+	}
+	return 0
 }
 
 type HardState struct {
@@ -256,7 +265,9 @@ type LogRecord struct {
 	Entries   []*LogEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	HardState *HardState  `protobuf:"bytes,6,opt,name=hard_state,json=hardState,proto3" json:"hard_state,omitempty"`
 	// Last record of a segment: the next segment is durable.
-	Continued     bool `protobuf:"varint,7,opt,name=continued,proto3" json:"continued,omitempty"`
+	Continued bool `protobuf:"varint,7,opt,name=continued,proto3" json:"continued,omitempty"`
+	// The watermark file was durable before this record, so its absence is damage.
+	HasWatermark  bool `protobuf:"varint,8,opt,name=has_watermark,json=hasWatermark,proto3" json:"has_watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +351,13 @@ func (x *LogRecord) GetContinued() bool {
 	return false
 }
 
+func (x *LogRecord) GetHasWatermark() bool {
+	if x != nil {
+		return x.HasWatermark
+	}
+	return false
+}
+
 type SegmentHeader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -413,14 +431,15 @@ var File_fedfence_peer_v1_log_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xde\x01\n" +
+	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\x8b\x02\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12rollback_suspected\x18\x04 \x01(\bR\x11rollbackSuspected\x12\x19\n" +
 	"\blog_lost\x18\x05 \x01(\bR\alogLost\x129\n" +
-	"\tadmission\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\"K\n" +
+	"\tadmission\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\x12+\n" +
+	"\x11reported_position\x18\a \x01(\x04R\x10reportedPosition\"K\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -429,7 +448,7 @@ const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
 	"\x11membership_change\x18\x03 \x01(\bR\x10membershipChange\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xee\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x93\x03\n" +
 	"\tLogRecord\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedfence.peer.v1.SegmentHeaderR\x06header\x12)\n" +
 	"\x10file_fingerprint\x18\x02 \x01(\x06R\x0ffileFingerprint\x126\n" +
@@ -438,7 +457,8 @@ const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x1a.fedfence.peer.v1.LogEntryR\aentries\x12:\n" +
 	"\n" +
 	"hard_state\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.HardStateR\thardState\x12\x1c\n" +
-	"\tcontinued\x18\a \x01(\bR\tcontinued\"\xd1\x01\n" +
+	"\tcontinued\x18\a \x01(\bR\tcontinued\x12#\n" +
+	"\rhas_watermark\x18\b \x01(\bR\fhasWatermark\"\xd1\x01\n" +
 	"\rSegmentHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fallocated_bytes\x18\x02 \x01(\x04R\x0eallocatedBytes\x12@\n" +

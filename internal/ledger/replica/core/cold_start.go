@@ -79,10 +79,11 @@ func (s *quorumStatus) addStatus(status *peerv1.Probe, isVoter bool) {
 // evaluateColdStart decides for a replica that sees no leader. If every member
 // is reachable, the best log holds every committed entry unless a majority of
 // disks went back in time. With fewer, one such disk can hide a committed entry,
-// so any evidence of a rollback means waiting.
+// so any evidence of a rollback means waiting. Copies do not prove that no other
+// member exists, so a quorum that needs one also waits for evidence.
 func (c *Core) evaluateColdStart() coldStart {
 	result, quorum := c.getQuorumStatus(), c.latestMembership.getQuorum()
-	elapsed := c.now - c.recovery.startedAt
+	elapsed, absentName := c.now-c.recovery.startedAt, c.findAbsentKnownMember()
 	switch {
 	case c.latestMembership.findByID(c.identity.RaftId) == nil:
 		result.blockingReason = "waiting for a leader: this replica has no current Raft ID"
@@ -93,17 +94,29 @@ func (c *Core) evaluateColdStart() coldStart {
 	case c.identity.RollbackSuspected && result.trustedVoterCount >= quorum && elapsed < electionDelay:
 		// Rejoining as a learner also repairs the models before this replica counts again.
 		result.blockingReason = "waiting for the others to elect a leader: the data directory is a copy"
-	case result.isComplete:
-	case c.identity.RollbackSuspected:
+	case result.isComplete && result.trustedVoterCount >= quorum && absentName == "":
+	case c.identity.RollbackSuspected && absentName != "":
+		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy, and may be older than the addition of " + absentName
+	case c.identity.RollbackSuspected && !result.isComplete:
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy"
-	case result.trustedVoterCount < quorum:
+	case result.trustedVoterCount < quorum && !result.isComplete:
 		result.blockingReason = "waiting for more replicas: the data directory of another replica is a copy"
-	case c.recovery.knownIndex > result.bestEntry.GetIndex() || c.recovery.knownPosition > result.maxPosition:
+	case c.recovery.knownIndex > result.bestEntry.GetIndex() && !result.isComplete || c.recovery.knownPosition > result.maxPosition:
 		result.blockingReason = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
-	case elapsed < evidenceDelay, result.activeVoterCount >= quorum && elapsed < electionDelay:
+	case elapsed < evidenceDelay, !result.isComplete && result.activeVoterCount >= quorum && elapsed < electionDelay:
 		result.blockingReason = "waiting briefly for a leader or for more replicas"
 	}
 	return result.coldStart
+}
+
+// findAbsentKnownMember returns a name of KnownMemberNames that is neither in the membership nor reachable, or "".
+func (c *Core) findAbsentKnownMember() string {
+	for _, name := range c.config.KnownMemberNames {
+		if c.latestMembership.findByName(name) == nil && c.getFreshStatus(c.findPeer(name)) == nil {
+			return name
+		}
+	}
+	return ""
 }
 
 // computeMaxPosition bounds the ledger position at the end of the log.

@@ -39,10 +39,12 @@ type StateReader interface {
 type Config struct {
 	Address string
 	// Seeds are the replicas that an empty disk asks for the membership. A silent member is probed at its seed address too.
-	Seeds  []*v1.Member
-	Ledger StateReader
-	Random *rand.Rand
-	Logger *slog.Logger
+	Seeds []*v1.Member
+	// KnownMemberNames come from outside the data directory, whose membership may be that of an older copy.
+	KnownMemberNames []string
+	Ledger           StateReader
+	Random           *rand.Rand
+	Logger           *slog.Logger
 	// MaxClusterVersion is the highest cluster version that the ledger can apply.
 	MaxClusterVersion uint32
 	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
@@ -180,7 +182,7 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 	c.setMembership(committedMembership{entry: membershipEntry, members: state.Membership.GetMembers()})
 	admission := c.identity.GetAdmission()
 	c.observeMembership(committedMembership{entry: admission.GetMembershipEntry(), members: admission.GetMembership().GetMembers()})
-	c.recovery.timeout = initialRecoveryTimeout
+	c.recovery.timeout, c.recovery.knownPosition = initialRecoveryTimeout, c.identity.GetReportedPosition()
 	c.startProbing("start")
 	return c, nil
 }

@@ -73,7 +73,7 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 	if isCurrent && probe.AppliedIndex > origin.appliedIndex {
 		origin.appliedIndex, origin.appliedAt = probe.AppliedIndex, c.now
 	}
-	if probe.Membership != nil {
+	if probe.Membership != nil && !c.log.excludesCommittedEntries(probe.MembershipEntry) {
 		c.observeMembership(committedMembership{entry: probe.MembershipEntry, members: probe.Membership.Members})
 	}
 	c.collectRollbackEvidence(origin, probe)

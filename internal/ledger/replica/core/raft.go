@@ -50,7 +50,7 @@ func (c *Core) receiveRaftMessage(data []byte) {
 }
 
 func (c *Core) stepRemoteMessage(message *raftpb.Message) {
-	if c.node == nil || message.GetTo() != c.identity.RaftId || !c.admitRaftMessage(message) {
+	if c.node == nil || message.GetTo() != c.identity.RaftId || !c.admitRaftMessage(message) || c.rejectDivergentMessage(message) {
 		return
 	}
 	// Step fails only for a response from a member that has been removed.

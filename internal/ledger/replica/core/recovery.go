@@ -90,6 +90,14 @@ func (c *Core) collectRollbackEvidence(origin *peer, probe *peerv1.Probe) {
 	}
 }
 
+// ObservePosition records that an aggregator has seen the record at position.
+func (c *Core) ObservePosition(position uint64) {
+	c.recovery.knownPosition = max(c.recovery.knownPosition, position)
+	if position > c.identity.GetReportedPosition() && c.findLeader().name == "" && position > c.computeMaxPosition() {
+		c.updateIdentity(func(identity *peerv1.Identity) { identity.ReportedPosition = position })
+	}
+}
+
 func (c *Core) tickRecovery() {
 	r := &c.recovery
 	if r.phase != phaseCatchingUp {
@@ -126,8 +134,10 @@ func (c *Core) advanceRecovery() {
 	}
 	if r.phase == phaseCatchingUp && c.applies.appliedIndex >= admittedIndex {
 		r.phase, r.description, r.minCandidateEntry, r.timeout = phaseServing, "", nil, initialRecoveryTimeout
-		if c.identity.RollbackSuspected {
-			c.updateIdentity(func(identity *peerv1.Identity) { identity.RollbackSuspected, identity.LogLost = false, false })
+		if c.identity.RollbackSuspected || c.identity.ReportedPosition != 0 {
+			c.updateIdentity(func(identity *peerv1.Identity) {
+				identity.RollbackSuspected, identity.LogLost, identity.ReportedPosition = false, false, 0
+			})
 		}
 		c.config.Logger.Info("serving", "raft_id", c.identity.RaftId, "incarnation", c.incarnation)
 		c.retryRequests(true)
@@ -188,6 +198,8 @@ func (c *Core) receiveAdmission(response *peerv1.Response) bool {
 	case admission == nil:
 		c.recovery.description = response.Refusal
 		return false
+	case c.contradictsAdmission(admission):
+		c.haltAsDiverged()
 	case admission.Committed.GetTerm() < c.log.hardState.Term && c.node != nil:
 		return false
 	case admission.RaftId != c.identity.RaftId && c.node != nil:

@@ -50,7 +50,7 @@ type leaderID struct {
 func (c *Core) SubmitRequest(request *peerv1.Request) uint64 {
 	c.requests.lastID++
 	request.BootId, request.Id = c.bootID, c.requests.lastID
-	c.recovery.knownPosition = max(c.recovery.knownPosition, request.GetHeartbeat().GetKnownPosition())
+	c.ObservePosition(request.GetHeartbeat().GetKnownPosition())
 	if request.GetProposal() == nil {
 		c.startRequest(request, nil)
 	} else {

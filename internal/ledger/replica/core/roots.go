@@ -46,9 +46,9 @@ func (c *Core) tickRoots() {
 			fields, positions = append(fields, field), append(positions, position)
 		}
 	}
-	if c.compareRoots() || c.now >= c.roots.expiresAt {
+	if position := c.chooseRootPosition(appliedPosition); c.compareRoots() || c.now >= c.roots.expiresAt || position < c.roots.root.GetPosition() {
 		c.roots.expiresAt = c.now + rootTimeout
-		requestRoot(&c.roots.root, appliedPosition)
+		requestRoot(&c.roots.root, position)
 	}
 	for _, p := range c.peers {
 		requestRoot(&p.echoRoot, p.lastProbe.GetRoot().GetPosition())
@@ -56,6 +56,18 @@ func (c *Core) tickRoots() {
 	if len(fields) > 0 {
 		c.readRoots(fields, positions)
 	}
+}
+
+// chooseRootPosition prefers a position at which a member has another root, because that member may never reach appliedPosition.
+func (c *Core) chooseRootPosition(appliedPosition uint64) uint64 {
+	position := appliedPosition
+	for _, member := range c.latestMembership.members {
+		p := c.findPeer(member.Name)
+		if root := c.getFreshStatus(p).GetRoot(); root != nil && root.Position == p.echoRoot.GetPosition() && !bytes.Equal(root.Hash, p.echoRoot.GetHash()) {
+			position = min(position, root.Position)
+		}
+	}
+	return position
 }
 
 func (c *Core) readRoots(fields []**peerv1.TreeRoot, positions []uint64) {
