@@ -12,5 +12,5 @@ func GetSystemFileID(path string) (FileID, error) {
 	if err := unix.Stat(path, &status); err != nil {
 		return FileID{}, fmt.Errorf("stat %s: %w", path, err)
 	}
-	return FileID{Inode: status.Ino, ChangeTimeNs: status.Ctim.Nano()}, nil
+	return FileID{Inode: status.Ino, ChangeTimeNs: status.Ctim.Nano(), ModificationTimeNs: status.Mtim.Nano()}, nil
 }

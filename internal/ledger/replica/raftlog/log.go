@@ -1,9 +1,10 @@
 // Package raftlog stores a replica's identity, hard state and Raft entries.
 //
-// The log is a sequence of zero-filled segment files, so an append costs one
-// overwrite and one fdatasync. After each fdatasync it writes an empty frame, the
-// seal, which the next append overwrites. The seal is what distinguishes a damaged
-// last record, which may have been acknowledged, from a torn write, which was not.
+// The log is a sequence of zero-filled segment files. An append overwrites and syncs
+// a segment, and then the watermark file. The watermark distinguishes a damaged last
+// record, which may have been acknowledged, from a torn write, which was not.
+// Earlier releases, to which a replica can return during an upgrade, ignore it. They rely
+// on the seal: an empty frame after the last record, which the next append overwrites.
 package raftlog
 
 import (
@@ -24,8 +25,8 @@ var ErrCorrupt = errors.New("raft log is corrupt")
 
 // FileID is metadata that a copy of a file does not preserve.
 type FileID struct {
-	Inode        uint64
-	ChangeTimeNs int64
+	Inode                            uint64
+	ChangeTimeNs, ModificationTimeNs int64
 }
 
 // Options configures a log.
@@ -44,6 +45,12 @@ type Log struct {
 	file     vfs.File
 	offset   int
 	buffer   []byte
+
+	watermarkFile vfs.File
+	// hasWatermark is set once a record says that the watermark file exists.
+	hasWatermark bool
+	// isFileClockConfirmed is set if the watermark's change time was not ahead of this process's clock when it was last read.
+	isFileClockConfirmed bool
 
 	// What the next segment header repeats.
 	identity  *peerv1.Identity
@@ -71,7 +78,7 @@ func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 		return err
 	}
 	l.trackRecord(record)
-	return nil
+	return l.advanceWatermark()
 }
 
 // CompactSegments deletes segments that hold only entries at or below index, which the
@@ -92,15 +99,20 @@ func (l *Log) CompactSegments(index uint64) error {
 	return nil
 }
 
-// Close releases the open segment.
+// Close releases the open files.
 func (l *Log) Close() error {
-	if l.file == nil {
+	return errors.Join(closeFile(l.file), closeFile(l.watermarkFile))
+}
+
+func closeFile(file vfs.File) error {
+	if file == nil {
 		return nil
 	}
-	return l.file.Close()
+	return file.Close()
 }
 
 func (l *Log) trackRecord(record *peerv1.LogRecord) {
+	l.hasWatermark = l.hasWatermark || record.HasWatermark
 	if record.Identity != nil {
 		l.identity = record.Identity
 	}

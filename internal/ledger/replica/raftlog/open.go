@@ -84,15 +84,32 @@ func (l *Log) loadSegments(content *Content) error {
 	if l.identity.Name != expectedName {
 		return fmt.Errorf("%s belongs to replica %q, not to %q", l.options.Directory, l.identity.Name, expectedName)
 	}
+	durableEnd, err := l.checkWatermark()
+	if err != nil {
+		return err
+	}
 	if !slices.Contains(names, markerName) {
 		if err := l.createMarker(); err != nil {
 			return err
 		}
 	}
+	return l.openFiles(tail, durableEnd)
+}
+
+// openFiles records a suspected rollback before it writes the watermark, which removes the evidence.
+func (l *Log) openFiles(tail segmentTail, durableEnd *watermark) error {
+	if len(l.segments) > 0 {
+		if err := l.resumeSegment(tail, durableEnd); err != nil {
+			return err
+		}
+	}
+	if err := l.openWatermark(); err != nil || l.hasWatermark {
+		return err
+	}
 	if len(l.segments) == 0 {
 		return l.startSegment()
 	}
-	return l.resumeSegment(tail)
+	return l.AppendRecord(&peerv1.LogRecord{HasWatermark: true})
 }
 
 // segmentTail is what the last records of a segment say about it.
@@ -140,9 +157,13 @@ func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, er
 
 // resumeSegment reopens the last segment. What was read may so far exist only in
 // the page cache, so it is synced before anything follows it or relies on it.
-func (l *Log) resumeSegment(tail segmentTail) error {
+func (l *Log) resumeSegment(tail segmentTail, durableEnd *watermark) error {
 	path := l.getSegmentPath(l.getSegmentNumber())
 	fingerprint, err := l.computeFingerprint(path)
+	if err != nil {
+		return err
+	}
+	isOverwritten, err := l.detectOverwrite(durableEnd)
 	if err != nil {
 		return err
 	}
@@ -152,7 +173,7 @@ func (l *Log) resumeSegment(tail segmentTail) error {
 	if err := errors.Join(l.file.Sync(), durablevfs.SyncDirectory(l.options.FS, l.options.Directory)); err != nil {
 		return fmt.Errorf("sync raft log: %w", err)
 	}
-	if fingerprint == tail.fingerprint {
+	if fingerprint == tail.fingerprint && !isOverwritten {
 		return nil
 	}
 	l.identity = proto.CloneOf(l.identity)

@@ -75,7 +75,7 @@ func (l *Log) startSegment() error {
 	if err == nil && l.file != nil {
 		err = l.writeRecord(&peerv1.LogRecord{Continued: true})
 	}
-	err = errors.Join(err, l.Close())
+	err = errors.Join(err, closeFile(l.file))
 	l.file, l.offset = file, size
 	l.segments = append(l.segments, segment{number: number, previousIndex: l.lastEntry.GetIndex()})
 	return err
@@ -96,6 +96,7 @@ func (l *Log) publishSegment(file vfs.File, number uint64) (headerSize int, err 
 		FileFingerprint: fingerprint,
 		Identity:        l.identity,
 		HardState:       l.hardState,
+		HasWatermark:    true,
 	})
 	if err != nil {
 		return 0, err
@@ -110,7 +111,7 @@ func (l *Log) publishSegment(file vfs.File, number uint64) (headerSize int, err 
 }
 
 // computeFingerprint digests the marker's inode and change time, which reveal a
-// copied directory, and the segment's inode, which reveals a restore of changed files only.
+// copied directory, and the segment's inode, which reveals a replacement of changed files only.
 func (l *Log) computeFingerprint(segmentPath string) (uint64, error) {
 	marker, markerErr := l.options.GetFileID(l.getPath(markerName))
 	segmentID, segmentErr := l.options.GetFileID(segmentPath)

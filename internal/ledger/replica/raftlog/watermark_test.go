@@ -1,0 +1,138 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+)
+
+func overwriteBytes(t *testing.T, path string, offset int, data []byte) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(data, int64(offset))
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+// reopenLog returns what the log held before it appends records.
+func reopenLog(t *testing.T, options Options, records ...*peerv1.LogRecord) *Content {
+	log, content, err := Open(options, "ledger-0")
+	require.NoError(t, err)
+	for _, record := range records {
+		require.NoError(t, log.AppendRecord(record))
+	}
+	require.NoError(t, log.Close())
+	return content
+}
+
+func TestDamagedLastBlockIsNoTornWrite(t *testing.T) {
+	for _, value := range []byte{0, 0xa5} {
+		options, segments, endOffset := createLog(t)
+		damage := bytes.Repeat([]byte{value}, 4096)
+		overwriteBytes(t, segments[2], endOffset, damage)
+		content := reopenLog(t, options)
+		require.EqualValues(t, 30, content.GetLastIndex())
+		require.False(t, content.Identity.RollbackSuspected)
+
+		overwriteBytes(t, segments[2], endOffset-100, damage)
+		_, _, err := Open(options, "ledger-0")
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+}
+
+// The replica acknowledges a record that it finds at its start without writing it again.
+func TestRecordFoundAfterCrashIsProtected(t *testing.T) {
+	options, segments, endOffset := createLog(t)
+	frame, err := encodeFrame(nil, 3, endOffset, newEntryRecord(1, 31, 10))
+	require.NoError(t, err)
+	overwriteBytes(t, segments[2], endOffset, frame)
+	require.EqualValues(t, 31, reopenLog(t, options).GetLastIndex())
+	overwriteBytes(t, segments[2], endOffset, make([]byte, 4096))
+	_, _, err = Open(options, "ledger-0")
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestDamagedWatermarkIsReported(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"flipped":   func(path string) error { return flipByte(path, 3) },
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"missing":   os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, _, _ := createLog(t)
+			require.NoError(t, damage(filepath.Join(options.Directory, "watermark")))
+			_, _, err := Open(options, "ledger-0")
+			require.ErrorIs(t, err, ErrCorrupt)
+		})
+	}
+}
+
+func TestRestoreOfChangedFilesInPlaceIsSuspected(t *testing.T) {
+	for _, keepsTimes := range []bool{false, true} {
+		options, _, _ := createLog(t)
+		paths, err := filepath.Glob(filepath.Join(options.Directory, "*"))
+		require.NoError(t, err)
+		contents, copyTime := map[string][]byte{}, time.Now()
+		for _, path := range paths {
+			contents[path], err = os.ReadFile(path)
+			require.NoError(t, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, reopenLog(t, options, newEntryRecord(1, 31, 10)).Identity.RollbackSuspected)
+		for path, data := range contents {
+			if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
+				continue
+			}
+			overwriteBytes(t, path, 0, data)
+			if keepsTimes {
+				require.NoError(t, os.Chtimes(path, copyTime, copyTime))
+			}
+		}
+		for range 2 {
+			require.True(t, reopenLog(t, options).Identity.RollbackSuspected)
+		}
+	}
+}
+
+func TestDelayedWriteIsNoOverwrite(t *testing.T) {
+	options, _, _ := createLog(t)
+	delayed := options
+	delayed.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	}))
+	reopenLog(t, delayed, newEntryRecord(1, 31, 10))
+	require.False(t, reopenLog(t, options).Identity.RollbackSuspected)
+}
+
+func TestLogOfEarlierReleaseGetsWatermark(t *testing.T) {
+	options := newMemoryOptions(vfs.NewMem())
+	require.NoError(t, options.FS.MkdirAll(options.Directory, 0o700))
+	earlier := &Log{options: options}
+	fingerprint, err := earlier.computeFingerprint("")
+	require.NoError(t, err)
+	record := newEntryRecord(1, 1, 10)
+	record.Header, record.Identity, record.FileFingerprint = &peerv1.SegmentHeader{FormatVersion: 1}, &peerv1.Identity{Name: "ledger-0"}, fingerprint
+	file, err := options.FS.Create(earlier.getSegmentPath(1), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	size, err := earlier.writeFrame(file, 1, 0, record)
+	require.NoError(t, err)
+
+	content := reopenLog(t, options)
+	require.Len(t, content.Entries, 1)
+	require.False(t, content.Identity.RollbackSuspected)
+	_, err = file.WriteAt(make([]byte, 4096), int64(size))
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, _, err = Open(options, "ledger-0")
+	require.ErrorIs(t, err, ErrCorrupt)
+}
