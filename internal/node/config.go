@@ -22,12 +22,13 @@ import (
 
 // The entries of a node directory, which holds all that one node needs.
 const (
-	SettingsFileName    = "node.json"
-	CredentialFileName  = "credential.pem"
-	ClusterFileName     = "cluster.json"
-	DataDirectoryName   = "data"
-	ObjectStoreFileName = "object-store.json"
-	NoiseSeedFileName   = "noise-seeds.txt"
+	SettingsFileName     = "node.json"
+	CredentialFileName   = "credential.pem"
+	ClusterFileName      = "cluster.json"
+	DataDirectoryName    = "data"
+	ObjectStoreFileName  = "object-store.json"
+	NoiseSeedFileName    = "noise-seeds.txt"
+	KnownMembersFileName = "members.json"
 )
 
 // ModelDirectoryName is that of the model store in a ledger's data directory.
@@ -78,6 +79,8 @@ type Config struct {
 	NoiseSeedPath string
 	// ObjectStorePath is the file, usually absent, that names a ledger's object store.
 	ObjectStorePath string
+	// KnownMembersPath is the file of a ledger's KnownMembers.
+	KnownMembersPath string
 	// AccessLogBytes bounds a ledger's access log of each role.
 	AccessLogBytes int64
 	Cluster        *protocol.Cluster
@@ -142,6 +145,7 @@ func LoadConfig(directory string) (*Config, error) {
 		DataDirectory:     filepath.Join(directory, DataDirectoryName),
 		NoiseSeedPath:     filepath.Join(directory, NoiseSeedFileName),
 		ObjectStorePath:   filepath.Join(directory, ObjectStoreFileName),
+		KnownMembersPath:  filepath.Join(directory, KnownMembersFileName),
 		AccessLogBytes:    defaultAccessLogMiB << 20,
 		Cluster:           cluster,
 		Routes:            map[string]string{},

@@ -70,6 +70,7 @@ func newTestCluster(t testing.TB, replicaCount int, configure func(*replica.Conf
 func (c *testCluster) addServer(config *node.Config) *testServer {
 	s := &testServer{node: config, config: replica.Config{
 		Name: config.Name, Address: config.Address, Seeds: c.seeds, Directory: config.DataDirectory,
+		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath,
 		Logger: slog.New(slog.DiscardHandler),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)

@@ -29,6 +29,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/transport"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	// FS defaults to vfs.Default.
 	FS        vfs.FS
 	Directory string
+	// KnownMembersPath, unless empty, is the file of node.KnownMembers. It must be outside Directory.
+	KnownMembersPath string
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
 	// Dial opens a mutual TLS connection with ALPN to a replica.
@@ -84,6 +87,8 @@ type Replica struct {
 	ledger    *statemachine.Ledger
 	transport *transport.Transport
 	metrics   *metrics
+
+	knownMembers knownMembers
 
 	// lifetime ends with ErrClosed or with a fatal error.
 	lifetime context.Context
@@ -135,7 +140,11 @@ func Start(config Config) (*Replica, error) {
 	}
 	options := newStorageOptions(config.FS, config.Directory, config.Name)
 	options.Cluster, options.Logger = config.Cluster, config.Logger
-	options.HasPeers = slices.ContainsFunc(config.Seeds, func(seed *v1.Member) bool { return seed.Name != config.Name })
+	known, err := node.LoadKnownMembers(config.KnownMembersPath, config.Cluster)
+	if err != nil {
+		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
+	}
+	options.HasPeers = hasPeers(config, known)
 	store, content, err := storage.Open(options)
 	if err != nil {
 		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
@@ -150,6 +159,7 @@ func Start(config Config) (*Replica, error) {
 		flushes:   make(chan struct{}, 1),
 		waiters:   map[uint64]chan *peerv1.Response{},
 	}
+	r.knownMembers.KnownMembers = known
 	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
 	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
@@ -157,6 +167,7 @@ func Start(config Config) (*Replica, error) {
 	r.core, err = core.New(core.Config{
 		Address:            config.Address,
 		Seeds:              config.Seeds,
+		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames),
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,

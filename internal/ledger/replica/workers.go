@@ -29,6 +29,13 @@ func (r *Replica) stepCore(input func()) {
 	if r.lifetime.Err() != nil {
 		return
 	}
+	defer func() {
+		// The HTTP server recovers from the panic of a handler, but the core is no longer consistent.
+		if value := recover(); value != nil {
+			r.haltReplica(fmt.Errorf("panic: %v", value))
+			panic(value)
+		}
+	}()
 	input()
 	output := r.core.TakeOutput()
 	r.serving.Store(r.core.IsServing())
@@ -133,6 +140,8 @@ func (r *Replica) writeLog(task *core.WriteTask) error {
 func (r *Replica) applyEntries(task *core.ApplyTask) error {
 	results, err := r.storage.RunApplyTask(task)
 	if err == nil {
+		// No write is acknowledged with a new voter before its name is stored.
+		r.storeKnownMembers(false)
 		r.stepCore(func() { r.core.FinishApply(results) })
 	}
 	return err
@@ -149,6 +158,7 @@ func (r *Replica) flushLedger(struct{}) error {
 
 func (r *Replica) maintainDisk() error {
 	r.storage.AdjustBallast()
+	r.storeKnownMembers(true)
 	isReserved := r.storage.CheckDiskSpace(0) != nil
 	r.stepCore(func() { r.core.SetDiskReserved(isReserved) })
 	if err := r.storage.PrepareSegment(); err != nil {

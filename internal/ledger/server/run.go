@@ -111,8 +111,8 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 
 func startReplica(config *node.Config, isPromotable func() bool) (*replica.Replica, error) {
 	return replica.Start(replica.Config{
-		Cluster: config.Cluster.ID,
-		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
+		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath,
+		Name: config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
 		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)

@@ -164,8 +164,26 @@ func AddNode(directory string, planned Node) (string, error) {
 		return "", err
 	}
 	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
+	if err == nil && planned.Role == pki.RoleLedger && !planned.IsGateway {
+		err = recordAddedLedger(directory, cluster, name)
+	}
 	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(GetNodePath(directory, name)))
 	}
 	return name, writeClusterFile(directory, cluster)
+}
+
+// recordAddedLedger notes name in the other ledgers' directories, whose data may predate it and may be installed later.
+func recordAddedLedger(directory string, cluster *protocol.Cluster, name string) error {
+	for _, server := range cluster.Ledgers {
+		nodeDirectory := GetNodePath(directory, server.Name)
+		if _, err := os.Stat(nodeDirectory); server.Name == name || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		addName := func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) }
+		if err := node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, addName); err != nil {
+			return err
+		}
+	}
+	return nil
 }
