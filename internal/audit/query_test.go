@@ -28,3 +28,29 @@ func TestReplayAllowsOnlyTheRoundOfAQueryInAPausedStudy(t *testing.T) {
 	trained := f.alterLeaves("result", func(r *fedfencev1.Record) { r.Command.GetPublish().QueryPosition = 0 })
 	f.requireFault(f.forgeExport(trained), f.positions["result"], "query_position is 0")
 }
+
+func TestReplayFollowsARollbackDuringAPendingQuery(t *testing.T) {
+	for _, clusterVersion := range []uint32{reviewFormatVersion, quotaFormatVersion} {
+		for _, isPersistent := range []bool{false, true} {
+			f := newPrivateFixture(t)
+			f.clusterVersion = clusterVersion
+			f.commitCommand("regrant 3", f.signGrant(f.patients[3], f.positions["grant 3"], newScope(5, "USD"), distantExpiryMs))
+			rollBack := func(name string, source uint64, hash []byte) {
+				f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{
+					Rollback: &fedfencev1.Rollback{StudyId: fixtureStudyID, SourceVersion: source, ModelHash: hash},
+				}})
+			}
+			trained := f.getStudy()
+			rollBack("to initial", 0, make([]byte, 32))
+			f.commitCommand("query", &fedfencev1.Command{Kind: &fedfencev1.Command_RequestQuery{RequestQuery: &fedfencev1.RequestQuery{
+				StudyId: fixtureStudyID, Query: &fedfencev1.Query{Kind: "statistics/1", Definition: []byte("{}"), ValueCount: 1, Persistent: isPersistent},
+			}}})
+			rollBack("to trained", trained.GetHeadVersion(), trained.GetHeadModelHash())
+			require.Equal(t, isPersistent && clusterVersion == quotaFormatVersion, f.getStudy().GetPendingQuery() == nil)
+			f.openRound("open next")
+			f.publishVersion("next", 7)
+			_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
+			require.NoError(t, err)
+		}
+	}
+}

@@ -25,6 +25,8 @@ type studyState struct {
 	ModelHashes []protocol.Hash
 	// QueryPosition is that of the query that the next round answers, or 0.
 	QueryPosition uint64
+	// IsQueryPersistent describes the latest requested query.
+	IsQueryPersistent bool
 	// InitialQueryPositions has the position of the initial query, and then those of later persistent
 	// queries. Publishing any of them empties it, and so lets training begin.
 	InitialQueryPositions []uint64
@@ -97,6 +99,9 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 	case *fedfencev1.Command_Rollback:
 		return s.updateStudy(kind.Rollback.GetStudyId(), func(study *studyState) error {
 			s.Summary.VersionCount++
+			if record.GetFormatVersion() >= quotaFormatVersion && study.IsQueryPersistent && kind.Rollback.GetSourceVersion() > 0 {
+				study.QueryPosition = 0
+			}
 			return cmp.Or(study.checkOwner(actor), study.rollBackStudy(kind.Rollback, record.GetVersion()))
 		})
 	case *fedfencev1.Command_ExcludeMandates:
@@ -105,8 +110,8 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 		})
 	case *fedfencev1.Command_RequestQuery:
 		return s.updateStudy(kind.RequestQuery.GetStudyId(), func(study *studyState) error {
-			study.QueryPosition = record.GetPosition()
-			if len(study.InitialQueryPositions) > 0 && kind.RequestQuery.GetQuery().GetPersistent() {
+			study.QueryPosition, study.IsQueryPersistent = record.GetPosition(), kind.RequestQuery.GetQuery().GetPersistent()
+			if len(study.InitialQueryPositions) > 0 && study.IsQueryPersistent {
 				study.InitialQueryPositions = append(study.InitialQueryPositions, study.QueryPosition)
 			}
 			return study.checkOwner(actor)

@@ -95,24 +95,39 @@ func TestRunningFleetFollowsAmendmentsUntilTheBudgetEnds(t *testing.T) {
 	require.Contains(t, <-fleetErrors, consent.ErrCompensationBudget.Error())
 }
 
-func TestHigherVersionLimitMustLeaveBudgetForAnEvaluation(t *testing.T) {
+func TestVersionLimitThatSpendsTheEvaluationBudgetIsAcceptedWithANotice(t *testing.T) {
 	t.Parallel()
 	cli, _ := startRemoteCLI(t, 1)
 	writeStudy := func(versionLimit string, replacements ...string) string {
 		return cli.writeStudy(append(replacements,
 			"1s", "1s\n  version_limit: "+versionLimit, "cohort_size: 10", "cohort_size: 2", "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}")...)
 	}
-	cli.requireFailure("for an evaluation only up to version 2", "study", "create", writeStudy("3"))
-	cli.requireSuccess("study", "create", writeStudy("2"))
+	previewAmendment := func(path string) string { return cli.requireSuccess("study", "amend", path, "--dry-run") }
+	require.Contains(t, cli.requireSuccess("study", "create", writeStudy("3")), "for an evaluation only up to version 2")
+	cli.requireSuccess("study", "amend", writeStudy("2"), "--yes")
 	for _, name := range []string{"first.json", "second.json", "third.json"} {
-		cli.requireFailure("for an evaluation only up to version 2", "study", "amend", writeStudy("3"), "--yes")
+		require.Contains(t, previewAmendment(writeStudy("3")), "for an evaluation only up to version 2")
 		cli.requireSuccess("patient", "enroll", cli.getPath(name))
 		cli.requireSuccess("patient", "grant", cli.getPath(name), "1", "--yes")
 	}
+	require.NotContains(t, previewAmendment(writeStudy("3")), "only up to version")
 	cli.requireSuccess("study", "amend", writeStudy("3"), "--yes")
-	cli.requireFailure("only up to version 2", "study", "amend", writeStudy("3", "cohort_size: 10", "cohort_size: 3"), "--yes")
-	cli.requireFailure("only up to version 1", "study", "amend", writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 2}"), "--yes")
-	cli.requireFailure("eligibility criteria", "study", "amend",
-		writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}\n  eligibility: [age > 40]"), "--yes")
+	require.Contains(t, previewAmendment(writeStudy("3", "cohort_size: 10", "cohort_size: 3")), "only up to version 2")
+	require.Contains(t, previewAmendment(writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 2}")), "only up to version 1")
+	require.Contains(t, previewAmendment(writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}\n  eligibility: [age > 40]")), "only up to version 2")
 	cli.requireSuccess("study", "amend", writeStudy("0"), "--yes")
+}
+
+func TestAmendmentSaysThatItIgnoresAnAdaptedClipNorm(t *testing.T) {
+	t.Parallel()
+	cli, _ := startRemoteCLI(t, 1)
+	writeStudy := func(clipNorm string, replacements ...string) string {
+		return cli.writeStudy(append(replacements, "clip_norm:", "target_clipped_share: 0.5\nclip_norm: "+clipNorm+" #")...)
+	}
+	const notice = "clip_norm stays 3, and the file's 0.03 is ignored"
+	cli.requireSuccess("study", "create", writeStudy("3"))
+	cli.requireFailure(notice, "study", "amend", writeStudy("0.03"), "--yes")
+	output := cli.requireSuccess("study", "amend", writeStudy("0.03", "1s", "2s"), "--dry-run")
+	require.Contains(t, output, notice)
+	require.NotContains(t, output, "learning_rate")
 }

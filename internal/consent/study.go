@@ -30,6 +30,11 @@ func GetApprovedConfig(study *fedfencev1.Study) *fedfencev1.RoundConfig {
 	return cmp.Or(study.GetNextConfig(), study.GetConfig())
 }
 
+// KeepsClipNorm reports whether an amendment from current to next keeps the adapted clip norm, and so ignores that of next.
+func KeepsClipNorm(current, next *fedfencev1.RoundConfig) bool {
+	return current.GetTargetClippedShare() > 0 && next.GetTargetClippedShare() > 0
+}
+
 // GetEarliestOpenTime returns the ledger time, in milliseconds, before which a coordinator opens no round.
 // After a rollback or a suspension, devices keep their appointments from the aborted round's close time on, so an
 // earlier round would get a fraction of its cohort. A shorter amended duration bounds that wait.

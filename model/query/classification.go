@@ -75,7 +75,8 @@ func (e *Evaluation) summarizeMatrix(report *Report, matrix []noisySum) {
 	}
 }
 
-// estimateAUC counts a pair in one bin as a tie. It returns nil unless both halves of the histogram have enough records.
+// estimateAUC counts a pair in one bin as a tie, and its margin allows for any order of those pairs.
+// It returns nil unless both halves of the histogram have enough records.
 func estimateAUC(negatives, positives []noisySum) *Estimate {
 	if !addSums(negatives...).isSignificant() || !addSums(positives...).isSignificant() {
 		return nil
@@ -92,10 +93,21 @@ func estimateAUC(negatives, positives []noisySum) *Estimate {
 	}
 	area := estimateArea(0.5)
 	if negatives[0].variance > 0 {
-		// Noise allows few bins, in each of which the model orders up to about three quarters of the pairs correctly.
-		area.Margin = math.Hypot(area.Margin, estimateArea(0.75).Value-area.Value)
+		area.Margin = max(area.Margin, math.Hypot(computeRankMargin(positives, negatives, area.Value), computeRankMargin(negatives, positives, 1-area.Value)))
 	}
-	return area
+	area.Margin += estimateArea(1).Value - area.Value
+	return probabilityRange.clampEstimate(area)
+}
+
+// computeRankMargin returns the margin that the noise of ranked gives meanRank, its mean quantile in the histogram reference.
+func computeRankMargin(ranked, reference []noisySum, meanRank float64) float64 {
+	var ratio noisyRatio
+	lowerCount, total := 0.0, addSums(reference...).value
+	for i, count := range ranked {
+		ratio = ratio.addTerm(count, (lowerCount+reference[i].value/2)/total, 1)
+		lowerCount += reference[i].value
+	}
+	return ratio.widenMargin(&Estimate{Value: meanRank}, probabilityRange).Margin
 }
 
 // listCalibration merges adjacent bins, until each interval has about a tenth of the predictions and enough of them for the noise.

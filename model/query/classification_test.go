@@ -127,3 +127,13 @@ func TestPredictedMarginsAreThoseOfARound(t *testing.T) {
 		require.InEpsilon(t, metric.Margin, predicted.Metrics[i].Margin, 0.2, metric.Name)
 	}
 }
+
+func TestClampedMetricStaysInItsRangeWithoutPrivacy(t *testing.T) {
+	evaluation := &query.Evaluation{IsDetailed: true, Metrics: []query.Metric{
+		{Name: "loss", Range: query.Range{Max: 1}}, {Name: "recall", Range: query.Range{Max: 1}, IsClamped: true},
+	}}
+	vectors := computeVectors(t, evaluation.ComputeValues,
+		query.Scores{RecordCount: 1, Metrics: map[string]float64{"loss": 9, "recall": 1e5}}, query.Scores{RecordCount: 3, Metrics: map[string]float64{"loss": 1, "recall": 0.5}})
+	require.Equal(t, map[string]string{"records": "4", "loss": "3", "recall": "0.625", "clamped share: recall": "0.25"},
+		formatEstimates(t, runQuery(t, evaluation, vectors, 0, 0)))
+}

@@ -13,7 +13,7 @@ import (
 type Estimate struct {
 	Value float64 `json:"value"`
 	// Margin is the half-width of the 95% interval for the contributors' pooled value.
-	// Without privacy it bounds the rounding error, and is 0 if that is below the precision of a float32.
+	// Without privacy it bounds the error of rounding or of bins, and is 0 if that is below the precision of a float32.
 	Margin float64 `json:"margin"`
 }
 
@@ -53,22 +53,38 @@ func (r Range) clampEstimate(estimate *Estimate) *Estimate {
 }
 
 // noisySum is a sum over the contributors, with the variance of its noise and a bound on its rounding error.
-type noisySum struct{ value, variance, roundingError float64 }
+type noisySum struct {
+	value, variance, roundingError float64
+	// adjustment is the part of value that reconcileCounts added.
+	adjustment float64
+}
+
+// getObserved returns the sum as it was published, whose noise is Gaussian.
+func (s noisySum) getObserved() noisySum {
+	s.value, s.adjustment = s.value-s.adjustment, 0
+	return s
+}
 
 // addSums requires independent noise.
 func addSums(sums ...noisySum) (total noisySum) {
 	for _, sum := range sums {
-		total = noisySum{total.value + sum.value, total.variance + sum.variance, total.roundingError + sum.roundingError}
+		total = noisySum{total.value + sum.value, total.variance + sum.variance, total.roundingError + sum.roundingError, total.adjustment + sum.adjustment}
 	}
 	return total
 }
 
 func (s noisySum) scaleSum(factor float64) noisySum {
-	return noisySum{factor * s.value, factor * factor * s.variance, math.Abs(factor) * s.roundingError}
+	return noisySum{factor * s.value, factor * factor * s.variance, math.Abs(factor) * s.roundingError, factor * s.adjustment}
 }
 
+func (s noisySum) computeMargin() float64 { return privacy.MarginDeviations * math.Sqrt(s.variance) }
+
 func (s noisySum) estimateCount() Estimate {
-	return Estimate{max(s.value, 0), privacy.MarginDeviations * math.Sqrt(s.variance)}
+	observed, margin := s.getObserved().value, s.computeMargin()
+	if s.adjustment == 0 {
+		return Estimate{max(s.value, 0), margin}
+	}
+	return *(&Estimate{s.value, margin}).coverInterval(Range{max(observed-margin, 0), observed + margin})
 }
 
 // estimatePart is estimateCount for some of the records that total counts.
@@ -78,7 +94,9 @@ func (s noisySum) estimatePart(total noisySum) *Estimate {
 }
 
 // isSignificant reports whether the sum is positive beyond its margin, so that it can be a denominator.
-func (s noisySum) isSignificant() bool { return s.value > s.estimateCount().Margin+s.roundingError }
+func (s noisySum) isSignificant() bool {
+	return s.getObserved().value > s.computeMargin()+s.roundingError && s.value > 0
+}
 
 // propagateNoise returns a function of independent sums, with its margin to first order.
 func propagateNoise(function func([]float64) float64, sums ...noisySum) *Estimate {
@@ -111,7 +129,7 @@ func (r Range) estimateMean(sum, count noisySum, limit RecordLimit) *Estimate {
 	}
 	mean := propagateNoise(func(x []float64) float64 { return r.Min + r.getRadius()*(x[0]/x[1]+1) }, sum, count)
 	if limit.isBounded() || sum.variance > 0 {
-		return r.clampEstimate(mean)
+		return noisyRatio{}.addTerm(sum, r.getRadius(), 0).addTerm(count, r.Min+r.getRadius(), 1).widenMargin(r.clampEstimate(mean), r)
 	}
 	if clamped := r.clampValue(mean.Value); math.Abs(clamped-mean.Value) <= max(mean.Margin, r.getRadius()*sum.roundingError/count.value) {
 		mean.Value = clamped
@@ -133,7 +151,8 @@ func estimateShare(part, rest noisySum) *Estimate {
 	if !addSums(part, rest).isSignificant() {
 		return nil
 	}
-	return estimateProportion(func(x []float64) float64 { return x[0] / (x[0] + x[1]) }, part, rest)
+	share := estimateProportion(func(x []float64) float64 { return x[0] / (x[0] + x[1]) }, part, rest)
+	return noisyRatio{}.addTerm(part, 1, 1).addTerm(rest, 0, 1).widenMargin(share, probabilityRange)
 }
 
 // reconcileCounts replaces noisy counts with the nearest ones, in the L2 norm, that are not negative and add up to total.
@@ -146,7 +165,8 @@ func reconcileCounts(counts []noisySum, total noisySum) {
 		sum += count.value
 		shift = max(shift, (sum-total.value)/float64(i+1))
 	}
-	for i := range counts {
-		counts[i].value = max(counts[i].value-shift, 0)
+	for i, count := range counts {
+		counts[i].value = max(count.value-shift, 0)
+		counts[i].adjustment = counts[i].value - count.value
 	}
 }

@@ -39,6 +39,8 @@ type Evaluation struct {
 type Metric struct {
 	Name string `json:"name"`
 	Range
+	// IsClamped limits a device's mean to Range even without a RecordLimit. Set it only in a detailed evaluation.
+	IsClamped bool `json:"clamped,omitzero"`
 }
 
 // Scores are the result of an evaluation on one device. The zero value means that it has no held-out record.
@@ -120,10 +122,10 @@ func (e *Evaluation) ComputeValues(scores Scores) ([]float64, error) {
 		if !ok || math.IsNaN(mean) {
 			return nil, fmt.Errorf("metric %q is absent or NaN", metric.Name)
 		}
-		values = append(values, recordCount*metric.normalizeValue(mean, e.RecordLimit))
-		if e.isBounded() && mean != metric.clampValue(mean) {
-			clampedCounts[i] = recordCount
+		if clamped := metric.clampValue(mean); e.clampsMetric(metric) && mean != clamped {
+			mean, clampedCounts[i] = clamped, recordCount
 		}
+		values = append(values, recordCount*metric.normalizeValue(mean, e.RecordLimit))
 	}
 	if e.IsDetailed {
 		values = append(values, clampedCounts...)
@@ -135,6 +137,8 @@ func (e *Evaluation) ComputeValues(scores Scores) ([]float64, error) {
 	return scaleValues(append(values, counts...), e.computeScale()*e.computeRecordWeight(scores.RecordCount)), nil
 }
 
+func (e *Evaluation) clampsMetric(metric Metric) bool { return e.isBounded() || metric.IsClamped }
+
 func (e *Evaluation) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
 	for i, metric := range e.Metrics {
 		mean := metric.estimateMean(sums[i], recordCount, e.RecordLimit)
@@ -145,8 +149,9 @@ func (e *Evaluation) fillReport(report *Report, recordCount noisySum, sums []noi
 		if metric.Name == MetricSquaredError {
 			report.Metrics = append(report.Metrics, NamedEstimate{"rmse", mean.computeRoot()})
 		}
-		if e.IsDetailed && e.isBounded() {
+		if e.IsDetailed && e.clampsMetric(metric) {
 			share := estimateProportion(func(x []float64) float64 { return x[0] / x[1] }, sums[len(e.Metrics)+i], recordCount)
+			share = noisyRatio{}.addTerm(sums[len(e.Metrics)+i], 1, 0).addTerm(recordCount, 0, 1).widenMargin(share, probabilityRange)
 			report.ClampedShares = append(report.ClampedShares, NamedEstimate{metric.Name, share})
 		}
 	}

@@ -145,6 +145,7 @@ func TestMarginsCoverThePooledValueIn95PercentOfRounds(t *testing.T) {
 		}
 		t.Logf("%s: %.3f", definition.GetKind(), coverages)
 		require.Greater(t, slices.Min(coverages), 0.9)
-		require.InDelta(t, 0.95, floats.Sum(coverages)/float64(len(coverages)), 0.02)
+		// The margin of a reconciled count also covers the interval of the observed one, and so more than 95%.
+		require.InDelta(t, 0.96, floats.Sum(coverages)/float64(len(coverages)), 0.02)
 	}
 }

@@ -22,8 +22,6 @@ type Report struct {
 	Calibration []NamedEstimate `json:"calibration,omitempty"`
 	// ClampedShares has, for each metric, the share of the records whose device's mean was outside the metric's range.
 	ClampedShares []NamedEstimate `json:"clamped_shares,omitempty"`
-
-	standardization map[string]Standardization
 }
 
 // ParseReport returns the result in the file of a version that a query published.
@@ -36,22 +34,31 @@ func ParseReport(file []byte) (*Report, error) {
 	if !ok {
 		return nil, errors.New("version is not the result of a query")
 	}
-	return parseResult(encoded)
-}
-
-func parseResult(encoded string) (*Report, error) {
-	result, err := tensor.ParseQueryResult(encoded)
-	if err != nil {
-		return nil, err
-	}
-	definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+	definition, result, err := parseResult(encoded)
 	if err != nil {
 		return nil, err
 	}
 	return newReport(definition, result), nil
 }
 
+func parseResult(encoded string) (Definition, tensor.QueryResult, error) {
+	result, err := tensor.ParseQueryResult(encoded)
+	if err != nil {
+		return nil, result, err
+	}
+	definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+	return definition, result, err
+}
+
 func newReport(definition Definition, result tensor.QueryResult) *Report {
+	sums := decodeSums(definition, result)
+	report := &Report{Kind: result.Kind, ContributorCount: result.ContributorCount, RecordLimit: definition.getRecordLimit()}
+	report.RecordCount = sums[0].estimateCount()
+	definition.fillReport(report, sums[0], sums[1:])
+	return report
+}
+
+func decodeSums(definition Definition, result tensor.QueryResult) []noisySum {
 	// A device's digits have a resolution of 2^-45. Each of its additions rounds to 2^-53 of the running sum.
 	const digitError, additionError = 0x1p-44, 0x1p-53
 	sums, scale := make([]noisySum, len(result.Sums)), definition.computeScale()
@@ -63,10 +70,7 @@ func newReport(definition Definition, result tensor.QueryResult) *Report {
 			sums[i].roundingError = recordCount * (digitError/scale + additionError*math.Abs(sums[i].value)/float64(max(result.ContributorCount, 1)))
 		}
 	}
-	report := &Report{Kind: result.Kind, ContributorCount: result.ContributorCount, RecordLimit: definition.getRecordLimit()}
-	report.RecordCount = sums[0].estimateCount()
-	definition.fillReport(report, sums[0], sums[1:])
-	return report
+	return sums
 }
 
 // Standardization turns a column's value into a model's input: (value - Mean) / Scale.
@@ -94,11 +98,13 @@ func ParseStandardization(metadata map[string]string) (map[string]Standardizatio
 	if !ok {
 		return nil, nil
 	}
-	report, err := parseResult(encoded)
-	if err != nil {
+	definition, result, err := parseResult(encoded)
+	statistics, isStatistics := definition.(*Statistics)
+	if !isStatistics {
 		return nil, err
 	}
-	return report.standardization, nil
+	sums := decodeSums(statistics, result)
+	return statistics.computeStandardization(sums[0], sums[1:]), nil
 }
 
 // ListEstimates returns all numbers of the report, each with a name that needs no context.
@@ -132,7 +138,7 @@ func (r *Report) ListNotes() []string {
 	if r.RecordCount.Margin > 0 {
 		notes = append(notes, "± is the 95% margin of the privacy noise, without sampling error. A dash means too few records for that noise.")
 	} else if slices.ContainsFunc(r.ListEstimates(), func(e NamedEstimate) bool { return e.Estimate != nil && e.Margin > 0 }) {
-		notes = append(notes, "± bounds the rounding error, which a narrower range lowers.")
+		notes = append(notes, "± bounds the error of the AUC's bins, or the rounding error, which a narrower range lowers.")
 	}
 	if r.isBounded() {
 		notes = append(notes, fmt.Sprintf("A device's records count as at most %d, and values are clamped to their ranges.", r.MaxRecordCount))

@@ -200,22 +200,56 @@ type ColumnSummary struct {
 }
 
 func (s *Statistics) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
-	report.standardization = make(map[string]Standardization)
 	for _, column := range s.Columns {
 		summary := ColumnSummary{Name: column.Name, MissingCount: *sums[missingIndex].estimatePart(recordCount), Bins: column.listBins(sums, recordCount)}
-		switch count := addSums(recordCount, sums[missingIndex].scaleSum(-1)); {
-		case !column.isNumeric():
-		case !count.isSignificant():
-			report.standardization[column.Name] = column.AssumeStandardization()
-		case s.hasExactMoments(column):
-			mean, deviation := column.decodeExactMoments(sums[column.countValues():], count.value)
-			summary.Mean, summary.Deviation = &Estimate{Value: mean}, &Estimate{Value: deviation}
-			report.standardization[column.Name] = newStandardization(mean, deviation, 0, column.Range)
-		default:
-			summary.Mean, summary.Deviation, report.standardization[column.Name] = column.estimateMoments(sums, count, s.RecordLimit)
+		count := countPresentValues(recordCount, sums)
+		if summary.Mean, summary.Deviation, _ = s.summarizeMoments(column, sums, count); summary.Mean != nil && count.variance > 0 {
+			summary.Deviation = summary.Deviation.coverInterval(column.findDeviationInterval(sums, count))
 		}
 		report.Columns, sums = append(report.Columns, summary), sums[s.countColumnValues(column):]
 	}
+}
+
+// computeStandardization takes the arguments of fillReport. Stored models depend on its result, which must never change.
+func (s *Statistics) computeStandardization(recordCount noisySum, sums []noisySum) map[string]Standardization {
+	byColumn := make(map[string]Standardization)
+	for _, column := range s.Columns {
+		if column.isNumeric() {
+			_, _, byColumn[column.Name] = s.summarizeMoments(column, sums, countPresentValues(recordCount, sums))
+		}
+		sums = sums[s.countColumnValues(column):]
+	}
+	return byColumn
+}
+
+func countPresentValues(recordCount noisySum, sums []noisySum) noisySum {
+	return addSums(recordCount, sums[missingIndex].scaleSum(-1))
+}
+
+func (s *Statistics) summarizeMoments(column Column, sums []noisySum, count noisySum) (mean, deviation *Estimate, _ Standardization) {
+	switch {
+	case !column.isNumeric() || !count.isSignificant():
+		return nil, nil, column.AssumeStandardization()
+	case s.hasExactMoments(column):
+		mean, deviation := column.decodeExactMoments(sums[column.countValues():], count.value)
+		return &Estimate{Value: mean}, &Estimate{Value: deviation}, newStandardization(mean, deviation, 0, column.Range)
+	}
+	return column.estimateMoments(sums, count, s.RecordLimit)
+}
+
+// findDeviationInterval returns a 95% interval. For a known mean, the variance is a ratio
+// that is linear in the sums, so this is the union of its intervals over the possible means.
+func (c Column) findDeviationInterval(sums []noisySum, count noisySum) Range {
+	const stepCount = 8
+	means := noisyRatio{}.addTerm(sums[firstMomentIndex], 1, 0).addTerm(count, 0, 1).findInterval(Range{-1, 1})
+	minVariance, maxVariance := 1.0, 0.0
+	for i := 0.0; i <= stepCount; i++ {
+		mean := means.Min + (means.Max-means.Min)*i/stepCount
+		variance := noisyRatio{}.addTerm(sums[secondMomentIndex], 0.5, 0).addTerm(sums[firstMomentIndex], -2*mean, 0).addTerm(count, 0.5+mean*mean, 1)
+		interval := variance.findInterval(Range{0, 1})
+		minVariance, maxVariance = min(minVariance, interval.Min), max(maxVariance, interval.Max)
+	}
+	return Range{c.getRadius() * math.Sqrt(minVariance), c.getRadius() * math.Sqrt(maxVariance)}
 }
 
 func (c Column) estimateMoments(sums []noisySum, count noisySum, limit RecordLimit) (mean, deviation *Estimate, _ Standardization) {

@@ -45,11 +45,24 @@ func (f UpdateFormat) MeasureNorm(parts [][]byte, scaleExponent uint8) (isValid,
 	return squaredNorm <= bound, f.RevealsClipping() && float64(squaredNorm) >= minClippedNormShare*minClippedNormShare*float64(bound)
 }
 
-// EstimateClippedShare reads the noisy sum of the indicators. An update of zeros counts as half clipped.
+// GetNeutralClippedShare returns the share that an update of zeros counts as. With a target, such an update does not move the clip norm.
+func (f UpdateFormat) GetNeutralClippedShare() float64 { return cmp.Or(f.TargetClippedShare, 0.5) }
+
+// centerIndicator makes an indicator proportional to 1 or 0, minus the neutral share. It never raises the magnitude, so the sensitivity holds.
+func (f UpdateFormat) centerIndicator(indicator int64) int64 {
+	factor := f.GetNeutralClippedShare()
+	if indicator > 0 {
+		factor = 1 - factor
+	}
+	return int64(math.Round(float64(indicator) * factor / max(factor, 1-factor)))
+}
+
+// EstimateClippedShare reads the noisy sum of the indicators.
 func (f UpdateFormat) EstimateClippedShare(sum Sum, contributorCount uint64) *fedfencev1.ClippedShare {
-	span := 2 * indicatorNormShare * MaxQuantized * float64(contributorCount)
+	neutral := f.GetNeutralClippedShare()
+	span := indicatorNormShare * MaxQuantized * float64(contributorCount) / max(neutral, 1-neutral)
 	return &fedfencev1.ClippedShare{
-		Value:  max(0, min(0.5+float64(sum[f.ParameterCount-1])/span, 1)),
+		Value:  max(0, min(neutral+float64(sum[f.ParameterCount-1])/span, 1)),
 		Margin: privacy.MarginDeviations * float64(privacy.ComputeSigma(f.Charge)) / span,
 	}
 }

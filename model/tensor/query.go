@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -15,6 +16,8 @@ const (
 	QueryResultKey = "fedfence.query_result"
 	// PersistentResultKey holds the QueryResult of the latest persistent query, in all later versions too.
 	PersistentResultKey = "fedfence.persistent_result"
+	// PersistentQueryKey is in the model that devices receive in the round of a persistent query, and in no version.
+	PersistentQueryKey = "fedfence.persistent_query"
 
 	maxQueryValueCount     = 1 << 15
 	maxQueryDefinitionSize = 128 << 10
@@ -118,6 +121,17 @@ func addQueryResult(parent []byte, query *fedfencev1.Query, sum Sum, contributor
 		changes[PersistentResultKey] = string(encoded)
 	}
 	return UpdateMetadata(parent, changes)
+}
+
+// CheckResultSize returns an error if a version cannot hold both the model in parent and the result of a valid query.
+func CheckResultSize(parent []byte, query *fedfencev1.Query, charge uint64) error {
+	_, err := addQueryResult(parent, query, NewQueryFormat(int(query.GetValueCount()), charge).NewSum(), math.MaxUint32, charge)
+	return err
+}
+
+// MarkPersistentQuery adds PersistentQueryKey to an assigned model, so that devices leave out their held-out records.
+func MarkPersistentQuery(file []byte) ([]byte, error) {
+	return UpdateMetadata(file, map[string]string{PersistentQueryKey: "true"})
 }
 
 // RemoveQueryResult returns a version's file without QueryResultKey, which neither devices nor later versions receive.

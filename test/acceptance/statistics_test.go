@@ -100,6 +100,10 @@ func computePooledEvaluation(t *testing.T, path string, rows []heartRow) map[str
 	return pooled
 }
 
+func selectTrainingRows(rows []heartRow) []heartRow {
+	return slices.DeleteFunc(slices.Clone(rows), func(row heartRow) bool { return row.isHeldOut })
+}
+
 func computePooledStatistics(rows []heartRow) map[string]float64 {
 	pooled, ages := map[string]float64{"records": float64(len(rows))}, []float64{}
 	for _, row := range rows {
@@ -161,8 +165,13 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			if privacy != "none" {
 				limit = "--max-records=2"
 			}
+			requireEstimates(t, computePooledStatistics(rows), runCompleteQuery(e, 32, "study", "statistics", limit), privacy != "none")
+			wideStatistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", "--column=age=0:30000", limit)
+			require.Equal(t, query.KindStatistics, wideStatistics.Kind, "released devices parse no other standardization")
+			clustertest.RequireFailure(t, `discard the means and scales of ["age"]`, e.Directory, "study", "statistics", "heart", "--standardize", "--column=sex")
+			clustertest.RequireFailure(t, "so it has no range", e.Directory, "study", "statistics", "heart", "--column=num=0:4")
 			statistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", limit)
-			requireEstimates(t, computePooledStatistics(rows), statistics, privacy != "none")
+			requireEstimates(t, computePooledStatistics(selectTrainingRows(rows)), statistics, privacy != "none")
 
 			runCommand("study", "resume", "heart")
 			e.WaitUntil("a version is trained", func() bool {
@@ -204,7 +213,7 @@ func TestPrivateStudyStandardizesBeforeItTrains(t *testing.T) {
 	results := clustertest.RequireJSON[[]study.ResultRecord](t, directory, "study", "results", "heart")
 	require.Len(t, results, 1)
 	require.True(t, results[0].Standardizes && results[0].Version == 1)
-	require.InDelta(t, computePooledStatistics(rows)["age: mean"], results[0].Columns[0].Mean.Value, 3*results[0].Columns[0].Mean.Margin)
+	require.InDelta(t, computePooledStatistics(selectTrainingRows(rows))["age: mean"], results[0].Columns[0].Mean.Value, 3*results[0].Columns[0].Mean.Margin)
 	exportPath := filepath.Join(t.TempDir(), "export")
 	runCommand("ledger", "export", "-o", exportPath)
 	runCommand("verify", exportPath)

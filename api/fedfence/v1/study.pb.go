@@ -539,6 +539,7 @@ type RoundConfig struct {
 	// clipped, and takes 3% of the clip norm. Without privacy, aggregators always measure that.
 	ReportsClipping bool `protobuf:"varint,30,opt,name=reports_clipping,json=reportsClipping,proto3" json:"reports_clipping,omitempty"`
 	// If positive, each version moves clip_norm toward the value that clips this share of the updates.
+	// From cluster version 3, an amendment that leaves it positive does not change clip_norm.
 	TargetClippedShare float64 `protobuf:"fixed64,31,opt,name=target_clipped_share,json=targetClippedShare,proto3" json:"target_clipped_share,omitempty"`
 	// The largest weights of a round are lowered until none exceeds both this share of their
 	// total and three times their mean. 0 selects 0.1.
@@ -979,8 +980,11 @@ type Study struct {
 	// published: the cost of a full cohort for each. It is never below compensation_paid.
 	CompensationReserved map[string]uint64 `protobuf:"bytes,70,rep,name=compensation_reserved,json=compensationReserved,proto3" json:"compensation_reserved,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// When the last round ended, spent privacy budgets left too few patients for a version.
-	// No training round opens until the next grant.
+	// No training round opens until the next grant. Never set in a study that estimates its counts.
 	PrivacyBudgetsSpent bool `protobuf:"varint,71,opt,name=privacy_budgets_spent,json=privacyBudgetsSpent,proto3" json:"privacy_budgets_spent,omitempty"`
+	// Training, or a rollback to a later version, followed the last rollback to version 0. It excludes
+	// a persistent query. Versions from before cluster version 3 do not set it.
+	HeadTrained bool `protobuf:"varint,75,opt,name=head_trained,json=headTrained,proto3" json:"head_trained,omitempty"`
 	// The study is private and has had eligibility criteria, and the caller is a researcher or has no
 	// reader's role. No response then has a count that depends on which patients are eligible.
 	CountsWithheld bool `protobuf:"varint,72,opt,name=counts_withheld,json=countsWithheld,proto3" json:"counts_withheld,omitempty"`
@@ -1210,6 +1214,13 @@ func (x *Study) GetCompensationReserved() map[string]uint64 {
 func (x *Study) GetPrivacyBudgetsSpent() bool {
 	if x != nil {
 		return x.PrivacyBudgetsSpent
+	}
+	return false
+}
+
+func (x *Study) GetHeadTrained() bool {
+	if x != nil {
+		return x.HeadTrained
 	}
 	return false
 }
@@ -1618,7 +1629,8 @@ type Query struct {
 	Definition []byte `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	// The length of the vector, at most 32,768.
 	ValueCount uint32 `protobuf:"varint,3,opt,name=value_count,json=valueCount,proto3" json:"value_count,omitempty"`
-	// All later versions keep the result, and so devices receive it.
+	// All later versions keep the result, and so devices receive it. From cluster version 3 it must
+	// precede training, and a rollback to a version other than 0 cancels it while it is pending.
 	Persistent bool `protobuf:"varint,4,opt,name=persistent,proto3" json:"persistent,omitempty"`
 	// Set by the ledger: the position of the request.
 	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
@@ -1999,7 +2011,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\vClusterInfo\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xd4\v\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xf7\v\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2032,7 +2044,8 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x11compensation_paid\x18* \x03(\v2(.fedfence.v1.Study.CompensationPaidEntryR\x10compensationPaid\x124\n" +
 	"\x16excluded_patient_count\x18+ \x01(\rR\x14excludedPatientCount\x12a\n" +
 	"\x15compensation_reserved\x18F \x03(\v2,.fedfence.v1.Study.CompensationReservedEntryR\x14compensationReserved\x122\n" +
-	"\x15privacy_budgets_spent\x18G \x01(\bR\x13privacyBudgetsSpent\x12'\n" +
+	"\x15privacy_budgets_spent\x18G \x01(\bR\x13privacyBudgetsSpent\x12!\n" +
+	"\fhead_trained\x18K \x01(\bR\vheadTrained\x12'\n" +
 	"\x0fcounts_withheld\x18H \x01(\bR\x0ecountsWithheld\x1aC\n" +
 	"\x15CompensationPaidEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

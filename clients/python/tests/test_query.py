@@ -2,6 +2,7 @@ import dataclasses
 import math
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -18,6 +19,9 @@ from fedfence import (
     UnavailableError,
     UnsupportedQueryError,
 )
+from fedfence.model import parse_header
+from fedfence.query import parse_query
+from fedfence.standardization import parse_standardization
 
 PRIVATE_TERMS = TERMS | {"privacy": {"epsilon": 100, "max_contributions": 30}}
 RECORDS = {"x": np.array([1.0, 2.0, np.nan, 9.0]), "y": ["a", None, "b", "c"]}
@@ -65,11 +69,11 @@ def test_deviation_is_exact_in_a_wide_range(cluster, patient):
     patient.grant_consent(study)
     records = {"x": range(20, 31), "y": range(-1_000_000_000, -999_999_989)}
     participant = Participant(patient, study, pytest.fail, pytest.fail, read_records=lambda _: records)
-    result = run_query(
-        cluster, study, participant, "statistics", "--column=x=0:1e9", "--column=y=-1e9:0", "--standardize"
-    )
+    result = run_query(cluster, study, participant, "statistics", "--column=x=0:1e9", "--column=y=-1e9:0")
     assert [column["deviation"]["value"] for column in result["columns"]] == pytest.approx([math.sqrt(10)] * 2)
-    standardization = fedfence.load_standardization(cluster.download_version(study, result["version"])["file"])
+    # Only the API can make this format persistent.
+    _, metadata, _ = parse_header(Path(cluster.download_version(study, result["version"])["file"]).read_bytes())
+    standardization = parse_standardization({"fedfence.persistent_result": metadata["fedfence.query_result"]})
     assert list(standardization.values()) == pytest.approx([25, math.sqrt(10), -999_999_995, math.sqrt(10)], rel=1e-12)
 
 
@@ -151,3 +155,9 @@ def test_client_without_evaluate_skips_a_private_round_only_before_data_is_read(
     assert run_query(cluster, study, participant, "evaluate")["contributor_count"] == 1
     with pytest.raises(UnsupportedQueryError):
         run_query(cluster, study, Participant.wrap_client(patient, study, SimpleNamespace(), fields=["x"]), "evaluate")
+
+
+def test_clamped_metric_stays_in_its_range_without_privacy():
+    definition = '{"metrics": [{"name": "loss", "max": 1}, {"name": "recall", "max": 1, "clamped": true}]}'
+    values = parse_query("evaluation/2", definition, 5).compute_values(2, {"loss": 9, "recall": 1e5})
+    assert values.tolist() == [2, 34, 2, 0, 2]

@@ -14,8 +14,8 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 	case format.HasClippingIndicator:
 		share := format.EstimateClippedShare(p.aggregate.sum, p.aggregate.getDivisor())
 		if estimate := p.aggregate.estimate; estimate != nil {
-			// The share's distance from one half has the relative error of the divisor.
-			share.Margin = math.Hypot(share.Margin, (share.Value-0.5)*float64(estimate.Margin)/float64(estimate.Value))
+			// The share's distance from the neutral one has the relative error of the divisor.
+			share.Margin = math.Hypot(share.Margin, (share.Value-format.GetNeutralClippedShare())*float64(estimate.Margin)/float64(estimate.Value))
 		}
 		return share
 	case !format.RevealsClipping():

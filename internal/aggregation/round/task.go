@@ -38,6 +38,11 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.
 		if query := r.info.GetQuery(); query != nil {
 			task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()
 		}
+		if r.info.GetQuery().GetPersistent() {
+			if task.Model, err = tensor.MarkPersistentQuery(task.Model); err != nil {
+				return nil, err
+			}
+		}
 		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
 		cached.Store(new(task.Append(nil)))
 	}

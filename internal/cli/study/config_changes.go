@@ -61,6 +61,9 @@ func listConfigChanges(previous, next *fedfencev1.RoundConfig, previousCurrency,
 	previousValues, nextValues := describeConfig(previous, previousCurrency), describeConfig(next, nextCurrency)
 	keys := maps.Clone(previousValues)
 	maps.Copy(keys, nextValues)
+	if consent.KeepsClipNorm(previous, next) {
+		delete(keys, "clip_norm")
+	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if before, after := cmp.Or(previousValues[key], "unset"), cmp.Or(nextValues[key], "unset"); before != after {
 			changes = append(changes, display.ChangeRecord{

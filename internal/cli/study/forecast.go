@@ -52,7 +52,9 @@ func printForecast(writer io.Writer, study *fedfencev1.Study, evaluationForecast
 	if amounts := consent.GetPrivacy(study.GetTerms()); amounts.IsPrivate() {
 		count := amounts.Budget / amounts.Charge
 		line := fmt.Sprintf("The privacy budget allows %d full rounds for every %d patients who grant.", count, config.GetCohortSize())
-		if limit := config.GetVersionLimit(); limit > 0 {
+		if notice := forecastVersionLimit(study.GetTerms(), config, 0); notice != "" {
+			line += " " + notice
+		} else if limit := config.GetVersionLimit(); limit > 0 {
 			line += fmt.Sprintf(" Training stops at version %d, which leaves budget for an evaluation.", limit)
 		} else {
 			line += " Without a version_limit, training can spend what an evaluation needs."
@@ -64,19 +66,19 @@ func printForecast(writer io.Writer, study *fedfencev1.Study, evaluationForecast
 	}
 }
 
-// checkVersionLimit refuses a version_limit under which training would spend the last contribution of patientCount patients.
-func checkVersionLimit(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, patientCount uint32) error {
+// forecastVersionLimit describes a version_limit under which training would spend the last contribution of patientCount patients, or returns "".
+func forecastVersionLimit(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, patientCount uint32) string {
 	limits, cohortSize := consent.GetPrivacy(terms), config.GetCohortSize()
 	if !limits.IsPrivate() {
-		return nil
+		return ""
 	}
-	remedy := fmt.Sprintf("Amend it once more patients have signed (%d have), raise", patientCount)
 	if consent.RevealsEligibility(terms) {
-		patientCount, remedy = 0, "With eligibility criteria, further signatures may add no contributor. Raise"
+		patientCount = 0 // Further signatures may add no contributor.
 	}
-	if maxLimit := (limits.Budget/limits.Charge - 1) * uint64(max(patientCount, cohortSize)) / uint64(cohortSize); config.GetVersionLimit() > maxLimit {
-		return fmt.Errorf("schedule.version_limit is %d, but patients keep privacy budget for an evaluation only up to version %d. "+
-			"%s max_contributions, or write 0 to let training spend the whole budget", config.GetVersionLimit(), maxLimit, remedy)
+	patientCount = max(patientCount, cohortSize)
+	if maxLimit := (limits.Budget/limits.Charge - 1) * uint64(patientCount) / uint64(cohortSize); config.GetVersionLimit() > maxLimit {
+		return fmt.Sprintf("Training stops at version %d, but %d patients keep privacy budget for an evaluation only up to version %d.",
+			config.GetVersionLimit(), patientCount, maxLimit)
 	}
-	return nil
+	return ""
 }

@@ -36,6 +36,7 @@ type studyHead struct {
 	// spec is nil unless the model is built in.
 	spec       *train.Spec
 	parameters []float32
+	metadata   map[string]string
 }
 
 // queryOptions are the flags that all queries have.
@@ -93,7 +94,7 @@ func findStudyHead(ctx context.Context, exchange *client.Client, nameOrID string
 	if errors.Is(err, train.ErrNoSpec) {
 		err = nil
 	}
-	return studyHead{study, spec, model.Parameters}, err
+	return studyHead{study, spec, model.Parameters, model.Metadata}, err
 }
 
 // runQuery returns the published round of a new query.
@@ -120,7 +121,7 @@ func runQuery(
 	}
 	index := slices.IndexFunc(rounds, func(round *fedfencev1.Round) bool { return round.GetQuery().GetPosition() == position })
 	if index < 0 {
-		return nil, fmt.Errorf("no round has the query at position %d", position)
+		return nil, fmt.Errorf("a rollback cancelled the query at position %d, at no cost", position)
 	} else if round := rounds[index]; round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 		return nil, fmt.Errorf("round %d was aborted, at no cost: %s", round.GetNumber(), round.GetAbortReason())
 	}

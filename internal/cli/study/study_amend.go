@@ -1,11 +1,11 @@
 package study
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -31,6 +31,8 @@ type AmendmentRecord struct {
 	Submitted      bool `json:"submitted"`
 	// Applied is set once the amendment is approved.
 	Applied bool `json:"applied"`
+	// Notices name keys that are ignored, and effects that Changes do not show.
+	Notices []string `json:"notices,omitempty"`
 }
 
 func newStudyAmendCommand() *cobra.Command {
@@ -122,27 +124,35 @@ func (a *AmendmentRecord) previewAmendment(ctx context.Context, exchange *client
 			return nil, err
 		}
 	}
-	if err := checkEvaluationBudget(ctx, exchange, study, request); err != nil {
+	notices, err := forecastEvaluationBudget(ctx, exchange, study, request)
+	if err != nil {
 		return nil, err
+	}
+	if clipNorm := request.GetConfig().GetClipNorm(); clipNorm != file.GetClipNorm() {
+		notices = append(notices, fmt.Sprintf("clip_norm stays %g, and the file's %g is ignored, because target_clipped_share adapts it. "+
+			"To set it, amend without target_clipped_share first.", clipNorm, file.GetClipNorm()))
 	}
 	if err := a.extractChanges(study, request); err != nil {
-		return nil, err
+		return nil, errors.New(strings.Join(append([]string{err.Error()}, notices...), ". "))
 	}
-	request.DryRun = true
+	a.Notices, request.DryRun = notices, true
 	_, err = a.sendRequest(ctx, exchange, request)
 	return request, err
 }
 
-// checkEvaluationBudget applies checkVersionLimit to an amendment under which training needs more of the patients' budgets.
-func checkEvaluationBudget(ctx context.Context, exchange *client.Client, study *fedfencev1.Study, request *fedfencev1.AmendTermsRequest) error {
+// forecastEvaluationBudget applies forecastVersionLimit to an amendment under which training needs more of the patients' budgets.
+func forecastEvaluationBudget(ctx context.Context, exchange *client.Client, study *fedfencev1.Study, request *fedfencev1.AmendTermsRequest) ([]string, error) {
 	config, approved := request.GetConfig(), consent.GetApprovedConfig(study)
 	hasSameSupply := proto.Equal(request.GetTerms().GetPrivacy(), study.GetTerms().GetPrivacy()) &&
 		consent.RevealsEligibility(request.GetTerms()) == consent.RevealsEligibility(study.GetTerms())
 	if approved.GetVersionLimit() == 0 || hasSameSupply && config.GetVersionLimit() <= approved.GetVersionLimit() && config.GetCohortSize() <= approved.GetCohortSize() {
-		return nil
+		return nil, nil
 	}
 	progress, err := exchange.GetRoundProgress(ctx, study.GetId())
-	return cmp.Or(err, checkVersionLimit(request.GetTerms(), config, progress.GetMandates().GetCovering()))
+	if notice := forecastVersionLimit(request.GetTerms(), config, progress.GetMandates().GetCovering()); notice != "" {
+		return []string{notice}, err
+	}
+	return nil, err
 }
 
 // extractChanges lists the changes of request, and removes its terms or its configuration if they have none.
@@ -177,6 +187,9 @@ func (a *AmendmentRecord) sendRequest(ctx context.Context, exchange *client.Clie
 func (a *AmendmentRecord) printText(writer io.Writer) {
 	fmt.Fprintln(writer, "Changes:")
 	display.PrintChanges(writer, a.Changes)
+	for _, notice := range a.Notices {
+		fmt.Fprintf(writer, "\n%s\n", notice)
+	}
 	if a.CountsWithheld {
 		fmt.Fprintf(writer, "\n%s\n", withheldCountsNotice)
 		return

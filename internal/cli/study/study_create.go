@@ -1,7 +1,6 @@
 package study
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,7 +51,7 @@ func createStudy(cmd *cobra.Command, path string) error {
 		return err
 	}
 	forecast, err := forecastEvaluation(request)
-	if err := cmp.Or(err, checkVersionLimit(request.GetTerms(), request.GetConfig(), 0)); err != nil {
+	if err != nil {
 		return err
 	}
 	study, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (*fedfencev1.Study, error) {

@@ -32,14 +32,15 @@ func newStudyEvaluateCommand() *cobra.Command {
 		}
 		evaluation := planEvaluation(head, classes).NewEvaluation(head.parameters)
 		evaluation.RecordLimit = options.RecordLimit
-		// Without classes or clamping, version 2 of the query adds nothing.
-		if options.isBasic || evaluation.Classes == nil && options.MaxRecordCount == 0 {
-			evaluation.IsDetailed, evaluation.Edges = false, nil
-		}
 		for _, text := range metrics {
-			if err := addMetric(evaluation, text, head.spec != nil); err != nil {
+			if err := addMetric(evaluation, text, head.spec != nil, !options.isBasic); err != nil {
 				return nil, err
 			}
+		}
+		// Without classes or clamping, version 2 of the query adds nothing.
+		isClamped := options.MaxRecordCount > 0 || slices.ContainsFunc(evaluation.Metrics, func(metric query.Metric) bool { return metric.IsClamped })
+		if options.isBasic || evaluation.Classes == nil && !isClamped {
+			evaluation.IsDetailed, evaluation.Edges = false, nil
 		}
 		return query.EncodeDefinition(evaluation)
 	})
@@ -55,7 +56,7 @@ func planEvaluation(head studyHead, classes []string) train.EvaluationPlan {
 }
 
 // addMetric adds the value of a --metric flag to evaluation, or changes the range of a metric that it has.
-func addMetric(evaluation *query.Evaluation, text string, isBuiltIn bool) error {
+func addMetric(evaluation *query.Evaluation, text string, isBuiltIn, clampsRange bool) error {
 	name, rangeText, hasRange := strings.Cut(text, "=")
 	bounds, isRange := parseRange(rangeText)
 	index := slices.IndexFunc(evaluation.Metrics, func(metric query.Metric) bool { return metric.Name == name })
@@ -71,7 +72,7 @@ func addMetric(evaluation *query.Evaluation, text string, isBuiltIn bool) error 
 		evaluation.Metrics = append(evaluation.Metrics, query.Metric{Name: name, Range: query.Range{Max: 1}})
 	}
 	if hasRange {
-		evaluation.Metrics[index].Range = bounds
+		evaluation.Metrics[index].Range, evaluation.Metrics[index].IsClamped = bounds, clampsRange
 	}
 	return nil
 }

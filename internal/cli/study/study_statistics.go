@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -50,7 +51,13 @@ func (f *statisticsFlags) buildQuery(head studyHead, options queryOptions) (*fed
 			columns[i].BinCount = f.binCount
 		}
 	}
-	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic}
+	if f.standardizes {
+		if err := checkStandardizedColumns(head.metadata, columns); err != nil {
+			return nil, err
+		}
+	}
+	// Every later model has a persistent result, and a device that cannot parse it cannot train.
+	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic || f.standardizes}
 	terms, err := client.ParseStudyTerms(head.study)
 	if err != nil {
 		return nil, err
@@ -91,7 +98,9 @@ func parseColumn(text string, spec *train.Spec) (query.Column, error) {
 		}
 	}
 	if bounds, isRange := parseRange(values); isRange {
-		column.Range = bounds
+		if column.Range = bounds; spec != nil {
+			return column, spec.CheckNumericColumn(column.Name)
+		}
 	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), cells.CleanText); len(column.Categories) < 2 {
 		return column, fmt.Errorf("--column is %q, expected a range such as age=20:90, or categories such as sex=F,M", text)
 	} else if spec != nil {
@@ -100,12 +109,29 @@ func parseColumn(text string, spec *train.Spec) (query.Column, error) {
 	return column, nil
 }
 
+// checkStandardizedColumns requires each column of the standardization in metadata, which a new one replaces.
+func checkStandardizedColumns(metadata map[string]string, columns []query.Column) error {
+	omitted, err := query.ParseStandardization(metadata)
+	for _, column := range columns {
+		if len(column.Categories) == 0 {
+			delete(omitted, column.Name)
+		}
+	}
+	if len(omitted) > 0 {
+		return fmt.Errorf("--standardize would discard the means and scales of %.40q: name these with --column too, or roll back to version 0", slices.Sorted(maps.Keys(omitted)))
+	}
+	return err
+}
+
 // checkUntrained refuses a change of the standardization under trained weights, which would make them wrong.
 func checkUntrained(ctx context.Context, exchange *client.Client, study *fedfencev1.Study) error {
 	initial, initialErr := fleet.ReadModel(ctx, exchange, study, 0)
 	head, headErr := fleet.ReadModel(ctx, exchange, study, study.GetHeadVersion())
 	if err := cmp.Or(initialErr, headErr); err != nil {
 		return err
+	}
+	if train.HasTrainedWeights(initial) {
+		return errors.New("--standardize must precede training, but the study's initial model is already trained, and needs its own means and scales")
 	}
 	isRunning := study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE ||
 		study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN

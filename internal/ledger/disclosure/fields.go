@@ -27,7 +27,7 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	"Study": {
 		public: `id name title owner terms config state start_time_ms parameter_count epoch coordinator head_version head_model_hash
 			last_round review_state owner_revoked owner_expiry_ms benchmark_cluster next_config excluded_patient_count
-			compensation_reserved privacy_budgets_spent counts_withheld`,
+			compensation_reserved privacy_budgets_spent head_trained counts_withheld`,
 		readerOnly:    "pending_terms pending_config pending_query initial_query last_review",
 		participation: "compensation_paid",
 	},

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -32,6 +34,10 @@ func (r *Reader) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 		}
 		study := reader.GetStudy(event.Study)
 		content := &fedfencev1.ReceiptContent{StudyName: study.GetName()}
+		// A patient can revoke any study ID, including that of a study whose name patients must not see.
+		if !consent.IsPublic(study) {
+			content.StudyName = fmt.Sprint(study.GetId())
+		}
 		if event.IsGrant {
 			content.Terms, err = readSignedDocument(reader, study, position)
 		} else {

@@ -167,3 +167,22 @@ func TestRejectedReviewStaysRejected(t *testing.T) {
 	s.requireRejected(reinstatement, reasonStudyNotActive, "rejected before")
 	s.requireAccepted(s.newReview(privateStudy, decisionReinstate, false))
 }
+
+func TestAmendmentKeepsTheAdaptedClipNorm(t *testing.T) {
+	s := newScript(t)
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.ReportsClipping, c.TargetClippedShare = 1000, true, 0.5 })
+	s.commitOperation(s.newConfigAmendment(func(c *fedfencev1.RoundConfig) { c.CohortSize = 7 }))
+	publication := s.openVersion(0)
+	publication.command.GetPublish().NextClipNorm = 600
+	s.commitOperation(publication)
+	s.commitOperation(s.newApproval(privateStudy))
+	require.Equal(t, []float64{600, 7}, []float64{s.getStudy().Config.ClipNorm, float64(s.getStudy().Config.CohortSize)})
+
+	publication = s.openVersion(0)
+	publication.command.GetPublish().NextClipNorm = 400
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.CohortSize = 8 })
+	s.commitOperation(publication)
+	require.EqualValues(t, 400, s.getStudy().Config.ClipNorm)
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.TargetClippedShare = 2, 0 })
+	require.EqualValues(t, 2, s.getStudy().Config.ClipNorm)
+}

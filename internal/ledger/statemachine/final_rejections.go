@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -104,13 +106,19 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 	if t.ClusterVersion < signedTermsVersion || rejection.GetReason() == reasonModelNotDurable {
 		return rejection, nil
 	}
-	hash := sha256.Sum256(schema.AppendMessage(nil, schema.RemoveAttemptFields(c.Command)))
-	k := schema.RejectedCallTable.NewKey().AddBytes(hash[:])
+	k := getRejectedCallKey(c.Command)
 	countKey := schema.RejectionCountTable.NewKey().AddBytes(c.Credential.GetSerialNumber())
 	var storedReason uint8
 	var rowCount uint32
 	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
 		return nil, err
+	}
+	if c.GetRollback() != nil && rejection == nil && t.ClusterVersion >= QuotaClusterVersion {
+		earlier := proto.CloneOf(c.Command)
+		earlier.GetRollback().ModelHash = GetAbsentModelHash()
+		if err := t.readRejectionRow(getRejectedCallKey(earlier), &storedReason); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case rowCount >= maxRejectedCallCount:
@@ -126,6 +134,11 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 		return newRejection(fedfencev1.RejectionReason(storedReason), "request_id %x was rejected before, which is final: send a new request", c.RequestId), nil
 	}
 	return rejection, nil
+}
+
+func getRejectedCallKey(message *fedfencev1.Command) schema.Key {
+	hash := sha256.Sum256(schema.AppendMessage(nil, schema.RemoveAttemptFields(message)))
+	return schema.RejectedCallTable.NewKey().AddBytes(hash[:])
 }
 
 // setRejectionRow stores a value of fixed size, which the entry's later commands can read.

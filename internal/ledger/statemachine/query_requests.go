@@ -21,6 +21,9 @@ func (r rules) checkQueryRequest(actor string, request *fedfencev1.RequestQuery)
 			"queries need an amendment that they must sign, such as one of the description", study.Id)
 	case study.PendingQuery != nil:
 		return newRejection(reasonAlreadyExists, "study %d has a pending query: wait for the end of its round", study.Id)
+	case r.ClusterVersion >= QuotaClusterVersion && request.Query.Persistent &&
+		(study.HeadTrained || study.LastRound.GetState() == roundOpen && study.LastRound.Query == nil):
+		return newRejection(reasonStudyNotActive, "a persistent query must precede training: pause study %d, and roll it back to version 0", study.Id)
 	}
 	study.PendingQuery = request.Query
 	return rejectInactiveStudy(study, consent.CheckOpensRounds(study, r.TimeMs))

@@ -84,3 +84,26 @@ func TestInitialQueryRepeatsUntilItIsPublished(t *testing.T) {
 	publishAnswer(1, requestPosition)
 	openRound(0)
 }
+
+func TestPersistentQueryNeverFollowsTraining(t *testing.T) {
+	s := newScript(t)
+	newRequest := func() operation {
+		request := s.newQueryRequest()
+		request.command.GetRequestQuery().Query.Persistent = true
+		return request
+	}
+	training := s.openVersion(0)
+	s.requireRejected(newRequest(), reasonStudyNotActive, "must precede training")
+	s.commitOperation(training)
+	s.restartLedger()
+	s.requireRejected(newRequest(), reasonStudyNotActive, "must precede training")
+	s.commitOperation(s.newRollback(0))
+	s.commitOperation(newRequest())
+	s.commitOperation(s.newRollback(0))
+	require.NotNil(t, s.getStudy().PendingQuery)
+	s.commitOperation(s.newRollback(1))
+	s.restartLedger()
+	require.Nil(t, s.getStudy().PendingQuery)
+	s.requireRejected(newRequest(), reasonStudyNotActive, "must precede training")
+	s.commitOperation(s.openVersion(0))
+}

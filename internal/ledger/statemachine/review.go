@@ -94,7 +94,7 @@ func (t *transaction) reviewStudy(study *fedfencev1.Study, review *fedfencev1.Re
 			t.approveTerms(study, review.Editorial, record)
 		}
 		study.NextConfig, study.PendingConfig = cmp.Or(study.PendingConfig, study.NextConfig), nil
-		activateConfig(study)
+		t.activateConfig(study)
 	case decisionReject:
 		if study.PendingTerms, study.PendingConfig = nil, nil; study.ReviewState == reviewPending {
 			study.ReviewState = reviewRejected

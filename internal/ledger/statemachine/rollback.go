@@ -1,11 +1,17 @@
 package statemachine
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
+
+// GetAbsentModelHash returns the model_hash of a rollback whose source the proposing replica could not read.
+// From cluster version 3, the ledger rejects such a rollback, and every later attempt of its request.
+func GetAbsentModelHash() []byte { return sha256.New().Sum(nil) }
 
 // checkRollback leaves the model's hash to the proposing replica, which has read the model. An auditor's replay checks it.
 func (r rules) checkRollback(actor string, rollback *fedfencev1.Rollback) *fedfencev1.Rejection {
@@ -13,6 +19,9 @@ func (r rules) checkRollback(actor string, rollback *fedfencev1.Rollback) *fedfe
 		return rejection
 	}
 	study := r.getStudy(rollback.StudyId)
+	if r.ClusterVersion >= QuotaClusterVersion && bytes.Equal(rollback.ModelHash, GetAbsentModelHash()) {
+		return newRejection(reasonNotFound, "study %d has no model for source_version %d", study.Id, rollback.SourceVersion)
+	}
 	if rollback.SourceVersion >= study.HeadVersion {
 		return newRejection(reasonInvalidArgument, "source_version is %d, expected a version before the head of study %d, version %d",
 			rollback.SourceVersion, study.Id, study.HeadVersion)
@@ -30,6 +39,9 @@ func (t *transaction) rollBackStudy(study *fedfencev1.Study, rollback *fedfencev
 		ModelHash: rollback.ModelHash, ParentModelHash: study.HeadModelHash, SourceVersion: &rollback.SourceVersion,
 	}, 0)
 	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, rollback.ModelHash
+	if study.HeadTrained = t.ClusterVersion >= QuotaClusterVersion && rollback.SourceVersion > 0; study.HeadTrained && study.PendingQuery.GetPersistent() {
+		study.PendingQuery = nil
+	}
 	if consent.GetPrivacy(study.Terms).IsPrivate() {
 		t.getMandates(study.Id).extendSpent()
 		t.storeSpent(study.Id, study.HeadVersion)

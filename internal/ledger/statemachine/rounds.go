@@ -111,7 +111,7 @@ func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundSt
 	if round.Query.GetPersistent() && state != roundAborted {
 		study.InitialQuery = nil
 	}
-	activateConfig(study)
+	t.activateConfig(study)
 	study.PrivacyBudgetsSpent = t.areBudgetsSpent(study)
 }
 
@@ -135,6 +135,7 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 	if t.ClusterVersion >= signedTermsVersion {
 		version.Config, version.QueryKind = study.Config, round.Query.GetKind()
 	}
+	study.HeadTrained = study.HeadTrained || t.ClusterVersion >= QuotaClusterVersion && round.Query == nil
 	round.ContributorEstimate, version.ContributorEstimate = publish.ContributorEstimate, publish.ContributorEstimate
 	t.payContributors(study, round.Terms, version.ContributorCount)
 	t.addVersion(version, round.Terms.Scope.Compensation)

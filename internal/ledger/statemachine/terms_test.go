@@ -337,3 +337,18 @@ func TestLaterAuditPageShowsARetirementOfASupersededMandate(t *testing.T) {
 	audit := s.readAudit(t, 0, 1, func() { s.grantMandate() })
 	require.Equal(t, fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED, audit.Mandates[1].Coverage)
 }
+
+func TestReceiptNamesOnlyAnApprovedStudy(t *testing.T) {
+	const id = privateStudy + 1
+	s := newScript(t)
+	s.requireAccepted(s.newCreation(id, encodeTerms(1, newTerms(scopes[0], initialPrivacy, ""))))
+	position := s.requireAccepted(s.newWrite(t, 0, id, nil, 0)).Position
+	readStudyName := func() string {
+		content, err := s.newAuditReader(10).DescribeConsentEvent(t.Context(), protocol.PatientID{}, position)
+		require.NoError(t, err)
+		return content.StudyName
+	}
+	require.Regexp(t, `^\d+$`, readStudyName())
+	s.requireAccepted(s.newReview(id, decisionApprove, false))
+	require.Equal(t, s.ledger.ListStudies()[id-1].Name, readStudyName())
+}

@@ -142,7 +142,7 @@ func parseNumbers(t *testing.T, rows string) (values []float32, err error) {
 	}
 	err = table.ForEachRow(func(row Row) error {
 		value, err := ParseNumber(row.cells[0], separator)
-		values = append(values, value)
+		values = append(values, float32(value))
 		return err
 	})
 	return values, err

@@ -9,7 +9,7 @@ import (
 )
 
 // ParseNumber is cells.ParseNumber with an error that names the fix.
-func ParseNumber(cell, decimalSeparator string) (float32, error) {
+func ParseNumber(cell, decimalSeparator string) (float64, error) {
 	value, isNumber := cells.ParseNumber(cell, decimalSeparator)
 	switch {
 	case !isNumber:
@@ -18,7 +18,7 @@ func ParseNumber(cell, decimalSeparator string) (float32, error) {
 	case math.Abs(value) > math.MaxFloat32:
 		return 0, fmt.Errorf("%.40q is outside the range of float32", cell)
 	}
-	return float32(value), nil
+	return value, nil
 }
 
 // checkDecimalSeparator refuses a cell that is a number only with the other separator.

@@ -42,7 +42,7 @@ func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fe
 	terms.Version = study.GetTerms().GetVersion() + 1
 	config.DeviceLearningRate = cmp.Or(config.GetDeviceLearningRate(), learningRate)
 	config.CompensationBudget = cmp.Or(config.GetCompensationBudget(), approved.GetCompensationBudget())
-	if config.GetTargetClippedShare() > 0 && approved.GetTargetClippedShare() > 0 {
+	if consent.KeepsClipNorm(approved, config) {
 		config.ClipNorm = approved.GetClipNorm() // The file has only the initial value.
 	}
 	return &fedfencev1.AmendTermsRequest{StudyId: study.GetId(), Terms: terms, Config: config}, nil

@@ -66,7 +66,7 @@ func simulateStudy(t *testing.T, request *fedfencev1.CreateStudyRequest, patient
 		format := tensor.NewUpdateFormat(config, initial.ParameterCount, charge)
 		var payloads [][]byte
 		if requested != nil {
-			format, payloads = tensor.NewQueryFormat(int(requested.GetValueCount()), charge), answerStatistics(t, requested, patients)
+			format, payloads = tensor.NewQueryFormat(int(requested.GetValueCount()), charge), answerStatistics(t, requested, patients[:trainingCount])
 		}
 		for i := 0; i < trainingCount && requested == nil; i++ {
 			data := map[string]train.FieldValues{"age": {"age": {float32(patients[i].age)}}, "death": {"death": {float32(patients[i].death)}}}

@@ -83,6 +83,9 @@ func LoadFile(path string) (*File, error) {
 // GetStudyName returns the value of the key name.
 func (f *File) GetStudyName() string { return f.definition.Name }
 
+// GetClipNorm returns the value of the key clip_norm, or its default.
+func (f *File) GetClipNorm() float64 { return f.definition.getClipNorm() }
+
 // BuildCreateRequest returns the request that creates the study, with all defaults filled in.
 func (f *File) BuildCreateRequest() (*fedfencev1.CreateStudyRequest, error) {
 	request, err := f.buildRequest(nil)

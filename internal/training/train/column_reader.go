@@ -141,16 +141,16 @@ func (r *columnReader) findCategory(cell string) (int, error) {
 	return max(withPoint, withComma), nil
 }
 
-func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error) {
+func (r *columnReader) parseCell(cell, decimalSeparator string) (float64, error) {
 	if r.threshold != nil && !r.isMissing(cell, decimalSeparator) {
 		return r.compareCell(cell, decimalSeparator)
 	}
 	// A listed category such as NA takes precedence over the marker of a missing value.
 	if index, err := r.findCategory(cell); index >= 0 {
-		return float32(index), err
+		return float64(index), err
 	}
 	if r.isMissing(cell, decimalSeparator) {
-		return float32(math.NaN()), nil
+		return math.NaN(), nil
 	}
 	if len(r.categories) > 0 {
 		return 0, fmt.Errorf("%.40q is not one of the model's %s %.40q", cell, r.categoriesKey, r.categories[:min(len(r.categories), 20)])
@@ -159,10 +159,10 @@ func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error)
 }
 
 // compareCell returns the index in booleanCategories of whether cell meets the threshold, or NaN if that is unknown.
-func (r *columnReader) compareCell(cell, decimalSeparator string) (float32, error) {
+func (r *columnReader) compareCell(cell, decimalSeparator string) (float64, error) {
 	if !cells.HasValue(cell, r.threshold.Value) {
 		if cells.IsUnknown(cell) {
-			return float32(math.NaN()), nil
+			return math.NaN(), nil
 		}
 		if err := r.checkComparable(cell, decimalSeparator); err != nil {
 			return 0, err
@@ -200,7 +200,7 @@ func isMissingCode(cell string) bool {
 // formatNumber returns the shortest decimal that rounds to value. That is the file's number, if it has at most 6 digits.
 func formatNumber(value float32) string { return strconv.FormatFloat(float64(value), 'f', -1, 32) }
 
-func (r *columnReader) parseNumber(cell, decimalSeparator string) (float32, error) {
+func (r *columnReader) parseNumber(cell, decimalSeparator string) (float64, error) {
 	value, err := csvfile.ParseNumber(cell, decimalSeparator)
 	if err != nil || value >= 0 || r.Scale == 0 || r.declaresMissingValues {
 		return value, err
@@ -210,9 +210,9 @@ func (r *columnReader) parseNumber(cell, decimalSeparator string) (float32, erro
 		lowest = float32(r.bounds.Min)
 	}
 	switch {
-	case value > -99 || !missingCodePattern.MatchString(formatNumber(value)):
+	case value > -99 || !missingCodePattern.MatchString(formatNumber(float32(value))):
 		r.hasOtherNegative = true
-	case value < lowest:
+	case float32(value) < lowest:
 		return 0, newUndeclaredCodeError(cell)
 	case !hasRange && r.Mean >= 0:
 		r.possibleCode = cmp.Or(r.possibleCode, cell)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -71,6 +72,9 @@ func (d Device) readRecords(_ context.Context, task *Task, columns []string) (ma
 	spec, table, err := d.loadData(task)
 	if err != nil {
 		return nil, err
+	}
+	if task.Metadata[tensor.PersistentQueryKey] != "" {
+		table = table.selectHoldout(spec.HoldoutShare, d.HoldoutSalt, false)
 	}
 	return spec.formatCells(table, columns)
 }

@@ -88,7 +88,7 @@ func (p PrivatePlan) NewStandardizingQuery() (standardizing *fedfencev1.Query, e
 	// maxMeanError is a standard error, in halves of a column's range.
 	const maxMeanError = 0.1
 	columns := slices.DeleteFunc(p.Spec.ListStatisticsColumns(), func(column query.Column) bool { return len(column.Categories) > 0 })
-	meanError := privacy.ComputeNoiseDeviation(p.Charge) * math.Sqrt(float64(1+2*len(columns))) / float64(p.CohortSize)
+	meanError := privacy.ComputeNoiseDeviation(p.Charge) * math.Sqrt(float64(1+2*len(columns))) / (float64(p.CohortSize) * (1 - p.Spec.HoldoutShare))
 	if len(columns) > 0 && meanError <= maxMeanError {
 		if standardizing, err = query.EncodeDefinition(&query.Statistics{RecordLimit: query.RecordLimit{MaxRecordCount: 1}, Columns: columns}); err == nil {
 			standardizing.Persistent = true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
@@ -51,6 +52,8 @@ func (s *Spec) formatCells(table *Table, names []string) (map[string][]string, e
 			case isNaN(value):
 			case len(categories) > 0:
 				cells[row] = categories[int(value)]
+			case table.exactValues != nil:
+				cells[row] = strconv.FormatFloat(table.exactValues[index][row], 'f', -1, 64)
 			default:
 				cells[row] = formatNumber(value)
 			}

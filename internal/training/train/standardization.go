@@ -2,6 +2,7 @@ package train
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -45,4 +46,20 @@ func EmbedStandardization(file []byte) ([]byte, error) {
 		return nil, err
 	}
 	return tensor.UpdateMetadata(file, map[string]string{specMetadataKey: string(encoded)})
+}
+
+// HasTrainedWeights reports whether a study's initial model is known to come from training. A new built-in
+// model has biases of 0, and without a hidden layer also weights of 0. Any other shows it only by an earlier standardization.
+func HasTrainedWeights(initial *tensor.Model) bool {
+	spec, err := ParseSpec(initial)
+	if err != nil {
+		return initial.Metadata[tensor.PersistentResultKey] != ""
+	}
+	isNonzero := func(value float32) bool { return value != 0 }
+	for _, layer := range spec.sliceLayers(initial.Parameters) {
+		if slices.ContainsFunc(layer.biases, isNonzero) {
+			return true
+		}
+	}
+	return spec.HiddenSize == 0 && slices.ContainsFunc(initial.Parameters, isNonzero)
 }

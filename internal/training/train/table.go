@@ -21,6 +21,8 @@ type Table struct {
 	// columns and values hold each column of the features once, followed by the label.
 	columns []Column
 	values  [][]float32
+	// exactValues are the values of a loaded file before their rounding to float32. A generated table has none.
+	exactValues [][]float64
 	// lines are the line numbers of the rows of a loaded file, or the numbers of generated rows.
 	lines []int
 	// recordStarts are the rows at which the column "record" of a beat table changes.
@@ -40,6 +42,15 @@ func (t *Table) appendRow(values []float32, line int) {
 	}
 }
 
+func (t *Table) appendExactRow(values []float64, line int) {
+	if t.lines = append(t.lines, line); t.exactValues == nil {
+		t.exactValues = make([][]float64, len(values))
+	}
+	for i, value := range values {
+		t.values[i], t.exactValues[i] = append(t.values[i], float32(value)), append(t.exactValues[i], value)
+	}
+}
+
 // CountRows returns the number of rows.
 func (t *Table) CountRows() int { return len(t.values[0]) }
 
@@ -50,17 +61,27 @@ func (t *Table) SliceRows(start, end int) *Table {
 	for i, values := range t.values {
 		slice.values[i] = values[start:end]
 	}
+	for _, values := range t.exactValues {
+		slice.exactValues = append(slice.exactValues, values[start:end])
+	}
 	return slice
 }
 
 // selectRows returns a copy of the rows with the given indexes.
 func (t *Table) selectRows(rows []int) *Table {
-	selected, values := newTable(t.columns), make([]float32, len(t.columns))
-	for _, row := range rows {
-		for i := range values {
-			values[i] = t.values[i][row]
-		}
-		selected.appendRow(values, t.lines[row])
+	selected := &Table{columns: t.columns, lines: selectElements(t.lines, rows)}
+	for _, values := range t.values {
+		selected.values = append(selected.values, selectElements(values, rows))
+	}
+	for _, values := range t.exactValues {
+		selected.exactValues = append(selected.exactValues, selectElements(values, rows))
+	}
+	return selected
+}
+
+func selectElements[T any](elements []T, indexes []int) (selected []T) {
+	for _, index := range indexes {
+		selected = append(selected, elements[index])
 	}
 	return selected
 }

@@ -3,6 +3,7 @@ package train
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
@@ -106,7 +107,7 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 	for _, reader := range readers {
 		reading.MissingCodes[reader.cellIndex] = reader.missingCodes
 	}
-	table, values := newTable(s.listTableColumns()), make([]float32, len(readers))
+	table, values := newTable(s.listTableColumns()), make([]float64, len(readers))
 	table.decimalSeparator = decimalSeparator
 	err = forEachCell(filter.SelectRows(reading), readers, func(columnIndex int, cell string, line int) (err error) {
 		reader := &readers[columnIndex]
@@ -134,17 +135,17 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 }
 
 // appendLabeledRow appends a row of a file unless its label is missing, and counts the missing values.
-func (t *Table) appendLabeledRow(values []float32, line int) {
-	if isNaN(values[len(values)-1]) {
+func (t *Table) appendLabeledRow(values []float64, line int) {
+	if math.IsNaN(values[len(values)-1]) {
 		t.UnlabeledRowCount++
 		return
 	}
 	for _, value := range values {
-		if isNaN(value) {
+		if math.IsNaN(value) {
 			t.MissingValueCount++
 		}
 	}
-	t.appendRow(values, line)
+	t.appendExactRow(values, line)
 }
 
 // findRecordStarts returns the indexes in lines at which the column "record" changes, if source has it.

@@ -18,6 +18,9 @@ func (c *checker) approveConfig(record *v1.Record, s *study) {
 	next.MaxScaleExponent = reviewed.GetMaxScaleExponent() // The ledger sets it.
 	c.expectCondition("review/approves-pending-config", proto.Equal(reviewed, next),
 		"position %d approves %v, but %v is pending", record.GetPosition(), reviewed, next)
+	if s.GetConfig().GetTargetClippedShare() > 0 && next.GetTargetClippedShare() > 0 && record.GetFormatVersion() >= disclosureClusterVersion {
+		next.ClipNorm = s.GetConfig().GetClipNorm()
+	}
 	s.Config = next
 	c.report.Counts["log/amended-configurations"]++
 }

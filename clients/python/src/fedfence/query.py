@@ -43,6 +43,11 @@ class Variable:
 
 
 @dataclass(frozen=True)
+class Metric(Variable):
+    clamped: bool = False
+
+
+@dataclass(frozen=True)
 class Column(Variable):
     bins: int = 0
     categories: Sequence[str] = ()
@@ -133,7 +138,7 @@ class Statistics:
 
 @dataclass(frozen=True)
 class Evaluation:
-    metrics: Sequence[Variable]
+    metrics: Sequence[Metric]
     version: int
     classes: Sequence[str] = ()
     edges: Sequence[float] = ()
@@ -166,8 +171,9 @@ class Evaluation:
         for metric in self.metrics:
             if math.isnan(mean := float(means.get(metric.name, math.nan))):
                 raise InvalidDataError(f"evaluate returned NaN or nothing for the metric {metric.name!r}")
-            values.append(metric.normalize_value(mean, self.max_records))
-            clamped_shares.append(float(self.max_records > 0 and mean != metric.clamp_value(mean)))
+            reported = metric.clamp_value(mean) if self.max_records or metric.clamped else mean
+            values.append(metric.normalize_value(reported, self.max_records))
+            clamped_shares.append(float(reported != mean))
         if self.version > 1:
             values += clamped_shares
         if self._has_histogram():
@@ -218,7 +224,7 @@ def parse_query(kind: str, definition: bytes | str, value_count: int) -> Statist
         if kind in {"statistics/1", "statistics/2"}:
             query = Statistics([Column(**column) for column in fields.pop("columns")], int(kind[-1]), **fields)
         elif kind in {"evaluation/1", "evaluation/2"}:
-            query = Evaluation([Variable(**metric) for metric in fields.pop("metrics")], int(kind[-1]), **fields)
+            query = Evaluation([Metric(**metric) for metric in fields.pop("metrics")], int(kind[-1]), **fields)
         else:
             raise UnsupportedQueryError(f"query has the kind {kind!r}, expected statistics or evaluation, 1 or 2")
         if not (query.is_valid() and query.max_records >= 0):
