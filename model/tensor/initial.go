@@ -32,7 +32,7 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 		return nil, err
 	}
 	if count := content.countValues(); count > maxValueCount {
-		return nil, fmt.Errorf("model has %d parameters, above the limit of %d", count, maxValueCount)
+		return nil, fmt.Errorf("model has %d parameters, above the limit of %d, which counts the values of constant tensors too", count, maxValueCount)
 	}
 	if err := errors.Join(content.completeKinds(), content.validateDownloadMetadata()); err != nil {
 		return nil, err

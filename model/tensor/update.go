@@ -23,6 +23,23 @@ const (
 // EncodeUpdate returns the payload and the scale exponent of the update that changes
 // m's parameters by delta. The payload passes UpdateFormat.CheckNorm. It does not modify delta.
 func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool) (payload []byte, scaleExponent uint8, err error) {
+	return m.EncodeTrainedUpdate(nil, delta, clipNorm, maxScaleExponent, isPrivate)
+}
+
+// SubtractParameters returns trained minus m's parameters, even if a trainer has modified m.Parameters. trained must have their length.
+func (m *Model) SubtractParameters(trained []float32) []float32 {
+	delta := slices.Clone(trained)
+	for _, s := range m.segments {
+		for i := s.start; i < s.end; i++ {
+			delta[i] -= float32(s.readValue(i - s.start))
+		}
+	}
+	return delta
+}
+
+// EncodeTrainedUpdate is EncodeUpdate for the delta of SubtractParameters. Unless trained is nil, it gives the
+// statistics' changes in float64, because a float32 difference loses a value that is far below its parent.
+func (m *Model) EncodeTrainedUpdate(trained, delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool) (payload []byte, scaleExponent uint8, err error) {
 	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, 0, err
 	}
@@ -31,7 +48,7 @@ func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent
 		clipped = m.selectWeights(delta)
 		if isPrivate {
 			m.clipPrivateUpdate(clipped, delta, clipNorm)
-		} else if digits, err = m.encodeStatistics(delta); err != nil {
+		} else if digits, err = m.encodeStatistics(trained, delta); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -59,13 +76,17 @@ func (m *Model) selectWeights(delta []float32) []float32 {
 	return weights
 }
 
-func (m *Model) encodeStatistics(delta []float32) (digits []byte, err error) {
+func (m *Model) encodeStatistics(trained, delta []float32) (digits []byte, err error) {
 	for _, s := range m.segments {
 		if !s.kind.isStatistic() {
 			continue
 		}
-		for _, change := range delta[s.start:s.end] {
-			if digits, err = appendDigits(digits, float64(change)); err != nil {
+		for i := s.start; i < s.end; i++ {
+			change := float64(delta[i])
+			if trained != nil {
+				change = float64(trained[i]) - float64(float32(s.readValue(i-s.start)))
+			}
+			if digits, err = appendDigits(digits, change); err != nil {
 				return nil, fmt.Errorf("tensor %q: %w", s.Name, err)
 			}
 		}

@@ -197,7 +197,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	}
 	var err error
 	switch {
-	case c.grant != nil:
+	case c.grant != nil, c.GetRevocation() != nil && c.revokedGrantPosition == 0 && t.ClusterVersion >= QuotaClusterVersion:
 		rejection, err = t.keepGrantRejected(c, rejection)
 	case c.authorizedKey != nil && rejection == nil:
 		rejection, err = t.checkAuthorizedKeyCount(c)

@@ -24,7 +24,8 @@ const (
 // A client discards a rejected grant while its other attempts may be in flight. A suspension can end
 // and terms can be reverted, so such an attempt would create a mandate that the patient does not know of.
 // The ledger therefore stores each rejection whose cause can end, and repeats it. A restore
-// needs none of them, because it changes the cluster ID.
+// needs none of them, because it changes the cluster ID. From cluster version 3, the same applies to
+// a revocation of an unknown study, which could otherwise end a later grant of a study with that ID.
 //
 // A rejection beyond maxRejectedGrantCount is not stored, and gets reasonQuotaExceeded. That is
 // not final: the server reports an unknown outcome, and the grant may apply once the cause ends.
@@ -41,6 +42,8 @@ func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Reject
 		return nil, err
 	}
 	switch {
+	case !canCauseEnd && storedReason != 0 && c.grant == nil:
+		return newRejection(reasonNotFound, "this revocation was rejected before study %d existed, which is final: sign a new revocation", c.consentStudy), nil
 	case !canCauseEnd && storedReason != 0:
 		return newRejection(fedfencev1.RejectionReason(storedReason), "this grant for study %d was rejected before, which is final: sign a new grant", c.grant.Study), nil
 	case !canCauseEnd:

@@ -352,3 +352,16 @@ func TestReceiptNamesOnlyAnApprovedStudy(t *testing.T) {
 	s.requireAccepted(s.newReview(id, decisionApprove, false))
 	require.Equal(t, s.ledger.ListStudies()[id-1].Name, readStudyName())
 }
+
+func TestRevocationOfAnUnknownStudyStaysRejected(t *testing.T) {
+	const id = privateStudy + 1
+	s := newScript(t)
+	revocation := s.newWrite(t, 1, id, nil, 0)
+	s.requireRejected(revocation, reasonNotFound, "does not exist")
+	s.requireAccepted(s.newCreation(id, encodeTerms(1, newTerms(scopes[0], initialPrivacy, ""))))
+	s.requireAccepted(s.newReview(id, decisionApprove, false))
+	s.requireAccepted(s.newWrite(t, 1, id, &scopes[0], 1<<40))
+	s.restartLedger()
+	s.requireRejected(revocation, reasonNotFound, "sign a new revocation")
+	require.Len(t, s.commitOperation(s.newWrite(t, 1, id, nil, 0)).Ended, 1)
+}
