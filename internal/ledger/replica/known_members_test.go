@@ -20,7 +20,7 @@ func (c *testCluster) growCluster(onProvisioned func()) {
 	onProvisioned()
 	for _, s := range added {
 		c.startServer(s)
-		require.NoError(c.t, c.servers[0].AddMember(c.ctx, s.node.Name, s.node.Address))
+		require.NoError(c.t, c.servers[0].AddMember(c.ctx, s.node.Name, s.node.Address, nil))
 	}
 	c.waitUntilHealthy()
 	c.enrollPatients(c.servers[0], 1)
@@ -70,7 +70,7 @@ func TestQuarantineFollowsTheMembership(t *testing.T) {
 	c.checkHistory(c.servers...)
 
 	for _, s := range c.servers[:2] {
-		require.Eventually(t, func() bool { return last.RemoveMember(c.ctx, s.node.Name) == nil }, testTimeout, 5*time.Millisecond)
+		require.Eventually(t, func() bool { return last.RemoveMember(c.ctx, s.node.Name, nil) == nil }, testTimeout, 5*time.Millisecond)
 	}
 	c.enrollPatients(last, 1)
 	c.damageLog(last)

@@ -111,23 +111,24 @@ func (r *Replica) RequestHold(ctx context.Context, request *v1.HoldRequest) (*v1
 }
 
 // AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
-func (r *Replica) AddMember(ctx context.Context, name, address string) error {
+// No change follows the revocation of credential, which may be nil.
+func (r *Replica) AddMember(ctx context.Context, name, address string, credential *v1.Credential) error {
 	member := new(v1.Member)
 	if err := copyMessage(member, &v1.Member{Name: name, Address: address}); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidMembership, err)
 	}
-	return r.changeMembership(ctx, &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: member}})
+	return r.changeMembership(ctx, &peerv1.Request{Credential: credential, Kind: &peerv1.Request_AddMember{AddMember: member}})
 }
 
 // RemoveMember removes a replica, unless the remaining voters would lack a reachable majority.
-func (r *Replica) RemoveMember(ctx context.Context, name string) error {
+func (r *Replica) RemoveMember(ctx context.Context, name string, credential *v1.Credential) error {
 	if err := r.ReadBarrier(ctx); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(r.ListMembers(), func(member *v1.Member) bool { return member.Name == name }) {
 		return fmt.Errorf("%w: %q is not a member", ErrInvalidMembership, name)
 	}
-	return r.changeMembership(ctx, &peerv1.Request{Kind: &peerv1.Request_RemoveMember{RemoveMember: name}})
+	return r.changeMembership(ctx, &peerv1.Request{Credential: credential, Kind: &peerv1.Request_RemoveMember{RemoveMember: name}})
 }
 
 func (r *Replica) changeMembership(ctx context.Context, request *peerv1.Request) error {

@@ -39,7 +39,7 @@ func (s operatorService) AddMember(ctx context.Context, request *fedfencev1.AddM
 	if s.ledger.GetState().IsNodeRevoked(request.GetName()) {
 		return nil, rejectRequest(reasonInvalidArgument, "node %s is revoked: 'fedfence init add' creates a replacement", request.GetName())
 	}
-	if err := s.replica.AddMember(ctx, request.GetName(), request.GetAddress()); err != nil {
+	if err := s.replica.AddMember(ctx, request.GetName(), request.GetAddress(), getAdmittedCall(ctx).credential); err != nil {
 		return nil, err
 	}
 	return &fedfencev1.AddMemberResponse{}, nil
@@ -51,7 +51,7 @@ func (s operatorService) RemoveMember(ctx context.Context, request *fedfencev1.R
 			return nil, err
 		}
 	}
-	if err := s.replica.RemoveMember(ctx, request.GetName()); err != nil {
+	if err := s.replica.RemoveMember(ctx, request.GetName(), getAdmittedCall(ctx).credential); err != nil {
 		return nil, err
 	}
 	return &fedfencev1.RemoveMemberResponse{}, nil

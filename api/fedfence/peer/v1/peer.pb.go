@@ -600,7 +600,9 @@ type Request struct {
 	// Unless 0, only the leader of this term may execute the request.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	// The sender awaits no response to any request of this boot with at most this ID.
-	SettledId     uint64 `protobuf:"varint,11,opt,name=settled_id,json=settledId,proto3" json:"settled_id,omitempty"`
+	SettledId uint64 `protobuf:"varint,11,opt,name=settled_id,json=settledId,proto3" json:"settled_id,omitempty"`
+	// The operator's certificate, for add_member and remove_member.
+	Credential    *v1.Credential `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *Request) GetSettledId() uint64 {
 		return x.SettledId
 	}
 	return 0
+}
+
+func (x *Request) GetCredential() *v1.Credential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
 }
 
 type isRequest_Kind interface {
@@ -1442,7 +1451,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\":\n" +
 	"\bTreeRoot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcf\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x88\x04\n" +
 	"\aRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x128\n" +
@@ -1457,7 +1466,10 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"settled_id\x18\v \x01(\x04R\tsettledIdB\x06\n" +
+	"settled_id\x18\v \x01(\x04R\tsettledId\x127\n" +
+	"\n" +
+	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
+	"credentialB\x06\n" +
 	"\x04kind\"\xbf\x01\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\x126\n" +
@@ -1557,10 +1569,11 @@ var file_fedfence_peer_v1_peer_proto_goTypes = []any{
 	(*v1.HeartbeatRequest)(nil),  // 15: fedfence.v1.HeartbeatRequest
 	(*v1.HoldRequest)(nil),       // 16: fedfence.v1.HoldRequest
 	(*v1.Member)(nil),            // 17: fedfence.v1.Member
-	(*v1.MandateRef)(nil),        // 18: fedfence.v1.MandateRef
-	(*v1.Result)(nil),            // 19: fedfence.v1.Result
-	(*v1.HeartbeatResponse)(nil), // 20: fedfence.v1.HeartbeatResponse
-	(*v1.HoldResponse)(nil),      // 21: fedfence.v1.HoldResponse
+	(*v1.Credential)(nil),        // 18: fedfence.v1.Credential
+	(*v1.MandateRef)(nil),        // 19: fedfence.v1.MandateRef
+	(*v1.Result)(nil),            // 20: fedfence.v1.Result
+	(*v1.HeartbeatResponse)(nil), // 21: fedfence.v1.HeartbeatResponse
+	(*v1.HoldResponse)(nil),      // 22: fedfence.v1.HoldResponse
 }
 var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	3,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
@@ -1577,26 +1590,27 @@ var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	16, // 11: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
 	8,  // 12: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
 	17, // 13: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
-	0,  // 14: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
-	18, // 15: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
-	17, // 16: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
-	19, // 17: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
-	20, // 18: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
-	21, // 19: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
-	10, // 20: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
-	2,  // 21: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
-	2,  // 22: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	2,  // 23: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 24: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
-	2,  // 25: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 26: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	2,  // 27: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	13, // 28: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 14: fedfence.peer.v1.Request.credential:type_name -> fedfence.v1.Credential
+	0,  // 15: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
+	19, // 16: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
+	17, // 17: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
+	20, // 18: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
+	21, // 19: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
+	22, // 20: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
+	10, // 21: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
+	2,  // 22: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
+	2,  // 23: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
+	2,  // 24: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 25: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
+	2,  // 26: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 27: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	2,  // 28: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	13, // 29: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }

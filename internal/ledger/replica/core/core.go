@@ -32,6 +32,7 @@ const TickInterval = 50 * time.Millisecond
 type StateReader interface {
 	GetState() statemachine.State
 	GetPatientCount() int
+	CheckCredential(*v1.Credential) *v1.Rejection
 	CheckRound(studyID uint32, epoch, round uint64) *v1.Rejection
 }
 
@@ -212,7 +213,8 @@ func (c *Core) AdvanceTick() {
 
 // ReceiveEnvelope handles an envelope from the connection of the replica named sender.
 func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
-	if sender == c.name || envelope.From == c.name {
+	// The transport checks only the sender, which may be a relay that does not know of the revocation.
+	if sender == c.name || envelope.From == c.name || envelope.From != sender && c.isNodeRevoked(envelope.From) {
 		return
 	}
 	c.getOrAddPeer(sender).directUntil = c.now + c.congestion.ScaleTimeout(linkTimeout)

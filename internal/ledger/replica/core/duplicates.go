@@ -29,7 +29,10 @@ func (t *requestTable) newRequestCopy(pending *pendingRequest) *peerv1.Request {
 		t.settledID++
 	}
 	pending.term = t.leader.term
-	return &peerv1.Request{BootId: pending.request.BootId, Id: pending.request.Id, Kind: pending.request.Kind, Term: pending.term, SettledId: t.settledID}
+	return &peerv1.Request{
+		BootId: pending.request.BootId, Id: pending.request.Id, Kind: pending.request.Kind, Credential: pending.request.Credential,
+		Term: pending.term, SettledId: t.settledID,
+	}
 }
 
 // updateSenderHistory returns the history of the sender of request.

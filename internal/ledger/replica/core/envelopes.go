@@ -39,7 +39,8 @@ func (c *Core) flushEnvelope(recipient *peer) {
 		c.output.Messages = append(c.output.Messages, Message{Address: recipient.seedAddress, Envelope: newProbeEnvelope()})
 	}
 	relay := c.findRelay(recipient)
-	if relay == nil {
+	// A relay may not know of the revocation. The transport refuses a direct connection.
+	if relay == nil || c.isNodeRevoked(recipient.name) {
 		c.sendDirectEnvelope(recipient, envelope)
 		return
 	}

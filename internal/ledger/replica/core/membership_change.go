@@ -70,7 +70,23 @@ func (c *Core) advanceMembership() {
 	}
 }
 
+func (c *Core) isNodeRevoked(name string) bool { return c.config.Ledger.GetState().IsNodeRevoked(name) }
+
+// mayHaveUnappliedRevocation reports whether the log has an unapplied command of the class that revokes credentials and nodes.
+func (c *Core) mayHaveUnappliedRevocation() bool {
+	return slices.ContainsFunc(c.leadership.batching.batches, func(batch proposedBatch) bool {
+		return slices.ContainsFunc(batch.requests, func(request leaderRequest) bool { return getPriority(request.Request) == priorityRound })
+	})
+}
+
 func (c *Core) planMembershipChange(request *membershipRequest) membershipPlan {
+	if request.GetCredential() != nil {
+		if rejection := c.config.Ledger.CheckCredential(request.Credential); rejection != nil {
+			return planRefusal("%s", rejection.Message)
+		} else if c.mayHaveUnappliedRevocation() {
+			return membershipPlan{}
+		}
+	}
 	switch kind := request.Kind.(type) {
 	case *peerv1.Request_Join:
 		return c.planJoin(kind.Join)
@@ -129,6 +145,9 @@ func (c *Core) lowersQuorumBelowMajority(members []*v1.Member) bool {
 }
 
 func (c *Core) planAddition(member *v1.Member) membershipPlan {
+	if c.isNodeRevoked(member.GetName()) {
+		return planRefusal("node %s is revoked", member.GetName())
+	}
 	if existing := c.membership.findByName(member.GetName()); existing != nil && existing.Address == member.GetAddress() {
 		return membershipPlan{response: new(peerv1.Response)}
 	}
