@@ -47,6 +47,16 @@ func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfenc
 	})
 }
 
+// fetchConsentHistory returns an audit with all grants and revocations, which may lack contributions.
+func (p *Patient) fetchConsentHistory(ctx context.Context, options []CallOption) (*fedfencev1.GetAuditResponse, error) {
+	const maxEventCountPerPage = 1000
+	page, err := p.GetAuditPage(ctx, 1, nil, options...)
+	if len(page.GetMandates())+len(page.GetRevocations()) < maxEventCountPerPage {
+		return page, err
+	}
+	return p.GetAudit(ctx, options...)
+}
+
 // GetPatientAudit returns any patient's audit, merged from all pages.
 // It requires the registrar or auditor role.
 func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {

@@ -87,7 +87,8 @@ type Client struct {
 	cluster *protocol.Cluster
 	options Options
 
-	directory serverDirectory
+	directory  serverDirectory
+	closeCount atomic.Uint32
 }
 
 // server is a ledger replica, which has services, or an aggregator.
@@ -164,5 +165,8 @@ func newDialer(hasCredential bool) *net.Dialer {
 // Cluster returns the description that New received. The caller must not modify it.
 func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
 
-// Close closes the pooled connections that no call is using.
-func (c *Client) Close() { c.directory.current.Load().closeIdleConnections() }
+// Close closes the pooled connections that no call is using, and ends the retries of patients whose state could not be saved.
+func (c *Client) Close() {
+	c.closeCount.Add(1)
+	c.directory.current.Load().closeIdleConnections()
+}

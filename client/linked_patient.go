@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -37,113 +39,143 @@ func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.S
 // SyncMandates fetches and returns the patient's active mandates that name the device, after
 // checking each against the paired key. Participants follow the new list at once. Sessions
 // call it when needed, so call it only when the patient asks, such as by opening the app.
-func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) (mandates []Mandate, err error) {
+func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
+	_, err := l.fetchMandates(ctx, options)
+	storageErr := l.Patient.saveState(jsonfile.LockTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return l.Patient.ListMandates(), storageErr
+}
+
+// fetchMandates returns the ledger's list, and adopts it in memory.
+func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption) (verified PatientState, err error) {
 	select {
 	case l.syncSlot <- struct{}{}:
 		defer func() { <-l.syncSlot }()
 	case <-ctx.Done():
-		return nil, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
+		return verified, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
 	}
 	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
 	if err != nil {
-		return nil, err
+		return verified, err
 	}
 	// A response that fails verification leaves the device without mandates.
-	verified, err := l.verifyMandates(response)
-	storageErr := l.Patient.updateState(func(state *PatientState) {
-		for _, known := range state.Studies {
+	verified, err = l.verifyMandates(response)
+	listed := verified.clone()
+	l.Patient.applyUpdate(func(state *PatientState) {
+		previous := state.Studies
+		state.Studies, state.Terms = slices.Clone(listed.Studies), slices.Clone(listed.Terms)
+		for _, known := range previous {
 			// The receipt of a revocation may have overtaken the list.
 			if known.Grant == nil {
-				verified.advanceStudy(known)
+				state.advanceStudy(known)
 			}
 		}
-		state.Studies, state.Terms = verified.Studies, verified.Terms
-		mandates = state.listMandates()
+		for name, study := range listed.StudyIDs {
+			state.storeStudyName(study, name)
+		}
 	})
-	return mandates, cmp.Or(err, storageErr)
+	return verified, err
 }
 
 // RevokeMandates ends the mandates that name the device, for one study or for protocol.AllStudies, and returns their
 // receipts. Each mandate ends for all of its devices, and only the patient can grant it again. Participants stop
 // before anything is sent. After an error some mandates may be in force, until a later call or session finishes the work.
 func (l *LinkedPatient) RevokeMandates(ctx context.Context, study uint32, options ...CallOption) ([]*fedfencev1.Receipt, error) {
-	storageErr := l.Patient.updateState(func(state *PatientState) { state.addRevokingStudy(study) })
-	receipts, err := l.finishRevocations(ctx, options)
+	return l.revokeStudy(ctx, RevocationRequest{Study: study}, options)
+}
+
+// RevokeMandatesByName is RevokeMandates for the study with the given name or decimal ID. It stores the revocation before any lookup.
+func (l *LinkedPatient) RevokeMandatesByName(ctx context.Context, nameOrID string, options ...CallOption) ([]*fedfencev1.Receipt, error) {
+	target, err := parseRevokedStudy(nameOrID)
 	if err != nil {
-		// A storage failure matters only if the work is unfinished.
+		return nil, err
+	}
+	receipts, err := l.revokeStudy(ctx, target, options)
+	if err == nil && len(receipts) == 0 && target.Study != 0 {
+		// The ID may be mistyped.
+		_, err = l.Patient.client.GetStudy(ctx, target.Study, options...)
+	}
+	return receipts, err
+}
+
+func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationRequest, options []CallOption) ([]*fedfencev1.Receipt, error) {
+	request := l.Patient.addRevocation(target)
+	l.Patient.saveBeforeSending()
+	receipts, err := l.sendRevocations(ctx, request, options)
+	// A storage failure matters only if the work is unfinished.
+	if storageErr := l.Patient.saveState(revocationStorageTimeout); err != nil {
 		err = errors.Join(err, storageErr)
 	}
 	return receipts, err
 }
 
-// finishRevocations also ends the mandates of which the device learns only from the ledger.
-func (l *LinkedPatient) finishRevocations(ctx context.Context, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
-	studies := l.Patient.GetState().RevokingStudies
-	// If the storage fails, an acknowledged write remains in it.
-	isAnswered := map[string]bool{}
-	for isSynced := false; ; isSynced = true {
-		writes, err := l.signRevocations(studies)
+// sendRevocations also ends the mandates of which the device learns only from the ledger, except
+// those that were granted after one of the request's receipts. It records the answers in memory.
+func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationRequest, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
+	if err := l.Patient.lookUpStudy(ctx, &request, options); err != nil {
+		return nil, err
+	}
+	var rejectionErr error
+	nonce, positionLimit := request.Nonce, uint64(math.MaxUint64)
+	for unsent := request.Mandates; ; {
+		for _, mandate := range unsent {
+			switch receipt, err := l.sendRevocation(ctx, nonce, mandate, options); {
+			case err == nil:
+				receipts, positionLimit = append(receipts, receipt), min(positionLimit, receipt.GetPosition())
+			case GetRejection(err) == nil:
+				return receipts, err
+			case !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) && !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION):
+				// Those two mean that the mandate has ended. The next list has the one that superseded it, if any.
+				rejectionErr = cmp.Or(rejectionErr, err)
+			}
+		}
+		verified, err := l.fetchMandates(ctx, options)
 		if err != nil {
 			return receipts, err
 		}
-		writes = slices.DeleteFunc(writes, func(write *fedfencev1.SignedPayload) bool { return isAnswered[string(write.GetPayload())] })
-		if isSynced && len(writes) == 0 {
-			// The ledger has everything, so a storage failure only makes a later session repeat the work.
-			_ = l.Patient.updateState(func(state *PatientState) {
-				state.RevokingStudies = slices.DeleteFunc(state.RevokingStudies, func(study uint32) bool { return slices.Contains(studies, study) })
-			})
+		active := slices.DeleteFunc(verified.listRevokedMandates(request.Study), func(mandate RevokedMandate) bool { return mandate.Position > positionLimit })
+		if len(active) == 0 {
+			l.Patient.applyUpdate(func(state *PatientState) { state.removeRevocation(nonce) })
 			return receipts, nil
 		}
-		for _, write := range writes {
-			switch receipt, err := l.Patient.Send(ctx, write, options...); {
-			case receipt != nil:
-				receipts = append(receipts, receipt)
-			case IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND),
-				IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION):
-				// The mandate has ended. The next list has the one that superseded it, if any.
-				_ = l.Patient.updateState(func(state *PatientState) { state.removeUnacknowledged(write) })
-			default:
-				return receipts, err
+		if unsent = slices.DeleteFunc(active, func(mandate RevokedMandate) bool { return slices.Contains(request.Mandates, mandate) }); len(unsent) == 0 {
+			return receipts, cmp.Or(rejectionErr, errors.New("the ledger still lists a mandate whose revocation it has answered"))
+		}
+		mandates := slices.Concat(request.Mandates, unsent)
+		request.Mandates = mandates
+		l.Patient.applyUpdate(func(state *PatientState) {
+			if index := findRequest(state.RevocationRequests, nonce); index >= 0 {
+				state.RevocationRequests[index].Mandates = mandates
 			}
-			isAnswered[string(write.GetPayload())] = true
-		}
-		if _, err := l.SyncMandates(ctx, options...); err != nil && !errors.As(err, new(*storageError)) {
-			return receipts, err
-		}
+		})
 	}
 }
 
-// signRevocations signs a device revocation for each known mandate of studies that has none, and returns all that are unacknowledged.
-func (l *LinkedPatient) signRevocations(studies []uint32) ([]*fedfencev1.SignedPayload, error) {
-	state := l.Patient.GetState()
-	state.RevokingStudies = nil
-	for _, mandate := range state.listMandates() {
-		if !slices.ContainsFunc(studies, func(study uint32) bool { return overlapsStudy(study, mandate.Grant.Study) }) {
-			continue
-		}
-		revocation := &protocol.Revocation{Header: mandate.Grant.Header, Study: mandate.Grant.Study, GrantPosition: mandate.Position}
-		revocation.Nonce = protocol.NewID()
-		write, err := Sign(revocation, l.deviceKey)
-		if err != nil {
-			return nil, err
-		}
-		write.SignerKey = l.deviceKey.PublicKey()
-		_ = l.Patient.updateState(func(state *PatientState) { state.Unacknowledged = append(state.Unacknowledged, write) })
+func (l *LinkedPatient) sendRevocation(ctx context.Context, nonce protocol.ID, mandate RevokedMandate, options []CallOption) (*fedfencev1.Receipt, error) {
+	revocation := &protocol.Revocation{Header: l.Patient.newHeader(), Study: mandate.Study, GrantPosition: mandate.Position}
+	revocation.Nonce, revocation.KeyGeneration = nonce, mandate.KeyGeneration
+	write, err := Sign(revocation, l.deviceKey)
+	if err != nil {
+		return nil, err
 	}
-	return l.Patient.GetState().Unacknowledged, nil
+	write.SignerKey = l.deviceKey.PublicKey()
+	receipt, err := l.Patient.commitWrite(ctx, write, options)
+	if err == nil {
+		l.Patient.applyUpdate(func(state *PatientState) { state.recordRevocation(mandate.Study, receipt.GetPosition()) })
+	}
+	return receipt, err
 }
 
-// sendPendingRevocations continues the revocations that an error or the end of a process interrupted.
-func (p *Patient) sendPendingRevocations(ctx context.Context) (err error) {
-	if p.linked != nil {
-		_, err = p.linked.finishRevocations(ctx, nil)
-		return err
+// listRevokedMandates returns the known mandates of one study, or of protocol.AllStudies, also if their revocation is pending.
+func (s PatientState) listRevokedMandates(study uint32) (mandates []RevokedMandate) {
+	for _, known := range s.Studies {
+		if grant, ok := parseStoredWrite(known.Grant).(*protocol.Grant); ok && (study == known.Study || study == protocol.AllStudies) {
+			mandates = append(mandates, RevokedMandate{known.Study, known.Position, grant.KeyGeneration})
+		}
 	}
-	for _, write := range p.GetState().listUnacknowledgedRevocations(protocol.AllStudies) {
-		_, sendErr := p.Send(ctx, write)
-		err = errors.Join(err, sendErr)
-	}
-	return err
+	return mandates
 }
 
 func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Signer, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
@@ -189,6 +221,7 @@ func (l *LinkedPatient) verifyMandates(response *fedfencev1.ListDeviceMandatesRe
 			verified.Terms = append(verified.Terms, terms)
 		}
 		verified.Studies = append(verified.Studies, StudyConsent{Study: grant.Study, MandateIndex: listed.GetIndex(), Position: listed.GetPosition(), Grant: listed.GetGrant()})
+		verified.storeStudyName(grant.Study, listed.GetStudyName())
 	}
 	return verified, nil
 }
@@ -222,6 +255,6 @@ type absentKey struct{}
 
 func (absentKey) PublicKey() protocol.PublicKey { return nil }
 
-func (absentKey) Sign([]byte) ([]byte, error) {
-	return nil, errors.New("a linked device does not hold the patient key: use the portal")
-}
+func (absentKey) Sign([]byte) ([]byte, error) { return nil, errKeyAbsent }
+
+var errKeyAbsent = errors.New("a linked device does not hold the patient key: use the portal")

@@ -56,6 +56,7 @@ type mockExchange struct {
 	// positions has the position of the latest write per study, for all patients together.
 	positions       map[uint32]uint64
 	receipts        map[protocol.Hash]*fedfencev1.Receipt
+	revocations     []*fedfencev1.AuditRevocation
 	task            protocol.Task
 	terms           []byte
 	token           protocol.MAC
@@ -87,6 +88,7 @@ func startMockExchange(t testing.TB) *mockExchange {
 	}
 	routes := http.NewServeMux()
 	routes.Handle(fedfencev1connect.PatientServiceWriteProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceWriteProcedure, m.handleWrite))
+	routes.Handle(fedfencev1connect.PatientServiceGetAuditProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceGetAuditProcedure, m.handleAudit))
 	routes.HandleFunc(protocol.CheckInPath, m.handleCheckIn)
 	routes.HandleFunc(protocol.SessionPath, m.handleSession)
 	routes.HandleFunc(protocol.UploadPath, m.handleUpload)
@@ -187,9 +189,17 @@ func (m *mockExchange) handleWrite(_ context.Context, request *fedfencev1.WriteR
 		receipt.Granted = &fedfencev1.MandateRef{StudyId: payload.Study, Index: uint32(100 + receipt.GetPosition())}
 	case *protocol.Revocation:
 		m.positions[payload.Study] = receipt.GetPosition()
+		m.revocations = append(m.revocations, &fedfencev1.AuditRevocation{StudyId: payload.Study, Position: receipt.GetPosition()})
 	}
 	m.receipts[id] = receipt
 	return &fedfencev1.WriteResponse{Receipt: receipt}, nil
+}
+
+// handleAudit lists no nonces, like a replica of an earlier release.
+func (m *mockExchange) handleAudit(context.Context, *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &fedfencev1.GetAuditResponse{Revocations: m.revocations}, nil
 }
 
 func newRejection(rejection *fedfencev1.Rejection) error {

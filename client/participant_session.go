@@ -9,11 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // localRetryInterval is the time after which a participant looks again for its first record, or resends a pending revocation.
 const localRetryInterval = 15 * time.Second
+
+// statePollInterval is the time within which a participant notices a revocation that another process has stored.
+const statePollInterval = 500 * time.Millisecond
 
 // sessionMode says when a participantSession ends.
 type sessionMode int
@@ -64,6 +68,9 @@ func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOut
 	defer s.cancel(nil)
 	s.openSession()
 	defer s.session.Close()
+	if p.Patient.store != nil {
+		go s.pollState()
+	}
 	err = s.runLoop()
 	s.tasks.Wait()
 	if mode == untilDeadline && errors.Is(ctx.Err(), context.DeadlineExceeded) && errors.Is(err, context.Cause(ctx)) {
@@ -72,12 +79,24 @@ func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOut
 	now := time.Now()
 	if next, _ = s.session.GetNextTime(now); s.isRevoking.Load() {
 		next = now
-	} else if s.Patient.isDurable() && s.Patient.GetState().IsRevocationPending(protocol.AllStudies) {
+	} else if s.resendsRevocations() && s.Patient.GetState().IsRevocationPending(protocol.AllStudies) {
 		// The ledger has refused it, such as for the caller's quota.
 		next = now.Add(min(next.Sub(now), localRetryInterval))
 	}
 	s.isUnsaved.Store(true)
 	return getLaterTime(next, now), cmp.Or(err, s.saveState())
+}
+
+// pollState ends the turns of a mandate that another process has revoked, and wakes the loop.
+func (s *participantSession[F]) pollState() {
+	for timeutil.Sleep(s.ctx, statePollInterval) == nil {
+		s.store.patient.GetState()
+	}
+}
+
+// resendsRevocations is false for a simulated device, whose program sends its writes.
+func (s *participantSession[F]) resendsRevocations() bool {
+	return s.Patient.isDurable() || s.Patient.statePath != ""
 }
 
 func (s *participantSession[F]) openSession() {
@@ -163,12 +182,12 @@ func (s *participantSession[F]) startTask(run func()) {
 
 // startRevocations leaves isRevoking set if the session ends before the ledger answers.
 func (s *participantSession[F]) startRevocations() (isStarted bool) {
-	if !s.Patient.isDurable() || s.isRevoking.Swap(true) {
+	if !s.resendsRevocations() || s.isRevoking.Swap(true) {
 		return false
 	}
 	s.startTask(func() {
-		err := s.Patient.sendPendingRevocations(s.ctx)
-		s.isRevoking.Store(errors.As(err, new(*UnavailableError)))
+		err := s.Patient.ResendRevocations(s.ctx)
+		s.isRevoking.Store(s.ctx.Err() != nil && errors.As(err, new(*UnavailableError)))
 		s.reportError(err)
 	})
 	return true

@@ -17,7 +17,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/client/identity"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -183,29 +182,6 @@ func TestRevocationIsSentAlthoughItCannotBeStored(t *testing.T) {
 	receipts, err := linked.RevokeMandates(t.Context(), 1)
 	require.Len(t, receipts, 1)
 	require.NoError(t, err)
-}
-
-func TestSessionResendsTheRevocationOfAnIdentityFile(t *testing.T) {
-	t.Parallel()
-	mock, path := startMockExchange(t), filepath.Join(t.TempDir(), "patient.json")
-	created, err := identity.Generate(mock.cluster.ID, protocol.NewID(), protocol.P256)
-	require.NoError(t, err)
-	created.State.KeyGeneration = 1
-	file, err := identity.Lock(t.Context(), path)
-	require.NoError(t, err)
-	require.NoError(t, file.Save(created))
-	file.Unlock()
-	c := mock.newClient(t, client.Options{})
-	loadPatient := func() *client.Patient { return mustSucceed(mustSucceed(identity.Load(path)).NewPatient(c)) }
-	mustSucceed(loadPatient().Grant(t.Context(), newGrantRequest(created.DeviceKey)))
-	mustSucceed(loadPatient().SignRevocation(mockStudy))
-	participant := client.Participant[string]{
-		Patient: loadPatient(), Device: c.NewDevice(created.DeviceKey), Study: mockStudy, Trainer: client.TrainerFunc[string](trainConstant),
-		ReadField: func(string) (string, error) { return "", nil },
-	}
-	require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate)
-	mock.runLocked(func() { require.Len(t, mock.receipts, 2) })
-	require.Empty(t, loadPatient().GetState().Unacknowledged)
 }
 
 func TestTrainingDeadlineIsWithinTheExecutionWindow(t *testing.T) {

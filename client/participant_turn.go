@@ -65,6 +65,12 @@ func (s *participantSession[F]) startTurn(mandate Mandate, result CheckInResult)
 	return t, terms, err
 }
 
+// checkCancellation first reloads the state, which cancels ctx if another process has revoked the mandate.
+func (t *turn[F]) checkCancellation(ctx context.Context) error {
+	t.Patient.GetState()
+	return context.Cause(ctx)
+}
+
 func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, outcome *Outcome) error {
 	compute, err := t.chooseComputation(selection, terms)
 	if err != nil {
@@ -84,10 +90,8 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	}
 
 	upload, trainingErr := t.buildUpload(ctx, selection, terms, compute)
-	// This cancels ctx if another process has revoked the mandate.
-	t.Patient.GetState()
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err := t.checkCancellation(ctx); err != nil {
+		return err
 	}
 	if upload == nil {
 		return trainingErr

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -22,8 +24,10 @@ type PatientState struct {
 	Studies            []StudyConsent `json:"studies,omitempty"`
 	// Unacknowledged holds the signed writes that have no receipt, oldest first.
 	Unacknowledged []*fedfencev1.SignedPayload `json:"unacknowledged,omitempty"`
-	// RevokingStudies has the arguments of the unfinished calls of LinkedPatient.RevokeMandates.
-	RevokingStudies []uint32 `json:"revoking_studies,omitempty"`
+	// RevocationRequests are the revocations that the ledger has not answered.
+	RevocationRequests []RevocationRequest `json:"revocation_requests,omitempty"`
+	// StudyIDs maps the names of granted studies to their IDs.
+	StudyIDs map[string]uint32 `json:"study_ids,omitempty"`
 	// Terms are those that the grants above sign.
 	Terms []StoredTerms `json:"terms,omitempty"`
 }
@@ -56,6 +60,7 @@ func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, stat
 		return nil, errors.New("patient state has key_generation 0, expected at least 1")
 	}
 	patient := &Patient{client: c, id: id, key: key, keyGeneration: state.KeyGeneration, usesAuthorizedKey: state.UsesAuthorizedKey, state: state.clone()}
+	patient.state.bindRevocations(c.cluster.ID)
 	writes := slices.Clone(state.Unacknowledged)
 	for _, study := range state.Studies {
 		if study.Grant == nil {
@@ -87,11 +92,11 @@ func (p *Patient) GetState() PatientState {
 
 // PersistWith makes the Patient call save after it signs a write, before the
 // write is sent, and again after its outcome. save must not call the Patient.
-// It replaces a PatientStore.
+// After an error, it is called again in the background. It replaces a PatientStore.
 func (p *Patient) PersistWith(save func(PatientState) error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.save, p.store = save, nil
+	p.save, p.store, p.revocations = save, nil, nil
 }
 
 // GetMandate returns the patient's mandate for study, unless this Patient has
@@ -119,15 +124,18 @@ func (p *Patient) RecordReceipt(write *fedfencev1.SignedPayload, receipt *fedfen
 	if err != nil {
 		return err
 	}
-	return p.recordParsedReceipt(write, payload, receipt)
+	if err := p.applyReceipt(write, payload, receipt); err != nil {
+		return err
+	}
+	return p.saveState(jsonfile.LockTimeout)
 }
 
-func (p *Patient) recordParsedReceipt(write *fedfencev1.SignedPayload, payload protocol.Payload, receipt *fedfencev1.Receipt) error {
+func (p *Patient) applyReceipt(write *fedfencev1.SignedPayload, payload protocol.Payload, receipt *fedfencev1.Receipt) error {
 	position := receipt.GetPosition()
 	if position == 0 {
 		return errors.New("receipt has no position")
 	}
-	return p.updateState(func(state *PatientState) {
+	p.applyUpdate(func(state *PatientState) {
 		state.removeUnacknowledged(write)
 		switch payload := payload.(type) {
 		case *protocol.Grant:
@@ -137,9 +145,31 @@ func (p *Patient) recordParsedReceipt(write *fedfencev1.SignedPayload, payload p
 				state.removeUnacknowledged(outdated)
 			}
 		case *protocol.Revocation:
+			state.removeRevocation(payload.Nonce)
 			state.recordRevocation(payload.Study, position)
 		}
 	})
+	return nil
+}
+
+// recordRejection keeps training stopped after a revocation, by dropping the grants that it would have ended.
+func (s *PatientState) recordRejection(write *fedfencev1.SignedPayload, payload protocol.Payload) {
+	s.removeUnacknowledged(write)
+	if revocation, ok := payload.(*protocol.Revocation); ok {
+		s.removeRevocation(revocation.Nonce)
+		for i, known := range s.Studies {
+			if revocation.Study == known.Study || revocation.Study == protocol.AllStudies {
+				s.Studies[i].Grant = nil
+			}
+		}
+	}
+}
+
+// dropMandate records that the mandate at position has ended, by a write whose position is unknown.
+func (s *PatientState) dropMandate(position uint64) {
+	if index := slices.IndexFunc(s.Studies, func(known StudyConsent) bool { return known.Position == position }); index >= 0 {
+		s.Studies[index].Grant = nil
+	}
 }
 
 func (p *Patient) parseOwnWrite(write *fedfencev1.SignedPayload) (protocol.Payload, error) {
@@ -165,6 +195,9 @@ type mandateWatcher struct {
 func (p *Patient) watchMandate(study uint32, cancel context.CancelCauseFunc) (mandate Mandate, stop func(), err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if err := p.reloadStateLocked(); err != nil {
+		return mandate, nil, err
+	}
 	mandate, ok := p.state.getMandate(study)
 	if !ok {
 		return mandate, nil, ErrNoMandate
@@ -188,7 +221,7 @@ func (p *Patient) stopWatchersLocked() {
 
 func (s PatientState) clone() PatientState {
 	s.Studies, s.Unacknowledged, s.Terms = slices.Clone(s.Studies), slices.Clone(s.Unacknowledged), slices.Clone(s.Terms)
-	s.RevokingStudies = slices.Clone(s.RevokingStudies)
+	s.RevocationRequests, s.StudyIDs = slices.Clone(s.RevocationRequests), maps.Clone(s.StudyIDs)
 	return s
 }
 
@@ -218,22 +251,24 @@ func (s PatientState) getMandate(study uint32) (Mandate, bool) {
 	return Mandate{Index: consent.MandateIndex, Position: consent.Position, Grant: grant, Terms: terms.Document, roundMs: terms.RoundMs}, true
 }
 
-// IsRevocationPending reports whether the ledger has yet to acknowledge a revocation that affects
-// study. For protocol.AllStudies, it reports whether any revocation is pending.
-func (s PatientState) IsRevocationPending(study uint32) bool {
-	return len(s.listUnacknowledgedRevocations(study)) > 0 ||
-		slices.ContainsFunc(s.RevokingStudies, func(other uint32) bool { return overlapsStudy(study, other) })
-}
-
-// overlapsStudy compares two study IDs, of which each may be protocol.AllStudies.
-func overlapsStudy(first, second uint32) bool {
-	return first == second || first == protocol.AllStudies || second == protocol.AllStudies
-}
-
-func (s *PatientState) addRevokingStudy(study uint32) {
-	if !slices.Contains(s.RevokingStudies, study) {
-		s.RevokingStudies = append(s.RevokingStudies, study)
+// findStudyName returns "" for an unknown study.
+func (s PatientState) findStudyName(study uint32) string {
+	for name, id := range s.StudyIDs {
+		if id == study {
+			return name
+		}
 	}
+	return ""
+}
+
+func (s *PatientState) storeStudyName(study uint32, name string) {
+	if name == "" {
+		return
+	}
+	if s.StudyIDs == nil {
+		s.StudyIDs = make(map[string]uint32)
+	}
+	s.StudyIDs[name] = study
 }
 
 // advanceStudy ignores a write that is not later than the known one, so the
@@ -254,6 +289,12 @@ func (s *PatientState) recordRevocation(study uint32, position uint64) {
 	}
 }
 
+func (s *PatientState) addUnacknowledged(write *fedfencev1.SignedPayload) {
+	if !slices.ContainsFunc(s.Unacknowledged, func(other *fedfencev1.SignedPayload) bool { return bytes.Equal(other.GetPayload(), write.GetPayload()) }) {
+		s.Unacknowledged = append(s.Unacknowledged, write)
+	}
+}
+
 func (s *PatientState) removeUnacknowledged(write *fedfencev1.SignedPayload) {
 	s.Unacknowledged = slices.DeleteFunc(s.Unacknowledged, func(other *fedfencev1.SignedPayload) bool {
 		return bytes.Equal(other.GetPayload(), write.GetPayload())
@@ -261,16 +302,6 @@ func (s *PatientState) removeUnacknowledged(write *fedfencev1.SignedPayload) {
 	if len(s.Unacknowledged) == 0 {
 		s.Unacknowledged = nil
 	}
-}
-
-// listUnacknowledgedRevocations returns those that affect study.
-func (s PatientState) listUnacknowledgedRevocations(study uint32) (writes []*fedfencev1.SignedPayload) {
-	for _, write := range s.Unacknowledged {
-		if revocation, ok := parseStoredWrite(write).(*protocol.Revocation); ok && overlapsStudy(study, revocation.Study) {
-			writes = append(writes, write)
-		}
-	}
-	return writes
 }
 
 // listUnacknowledgedGrants returns those for study that name a position below positionLimit.

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -21,22 +21,28 @@ const mandatesFormatVersion = 1
 type PatientStore interface {
 	LoadState() (PatientState, error)
 	// UpdateState calls update on the stored state, and durably stores the result. Calls must not interleave.
-	UpdateState(update func(*PatientState)) error
+	// It fails if another process keeps the state locked for lockTimeout.
+	UpdateState(lockTimeout time.Duration, update func(*PatientState)) error
 }
 
 // PersistAt keeps the device's state beside path, instead of in Options.StateDirectory: the spent budget in
-// PATH.spent, the schedule and TLS tickets in PATH.session, and a linked patient's mandates and pending
-// revocations in PATH.mandates. Call it before any other method.
+// PATH.spent, the schedule and TLS tickets in PATH.session, and a linked patient's mandates in PATH.mandates. A patient
+// who is linked, or already has a PatientStore, keeps pending revocations in PATH.revocations. Call it before any other method.
 func (p *Patient) PersistAt(path string) {
 	p.statePath, p.statePathErr = jsonfile.ResolvePath(path), nil
+	owner := p.id.String()
 	if p.linked != nil {
-		p.store = mandatesStore{p.statePath + ".mandates", fmt.Sprintf("%s/%s", p.client.cluster.ID, p.linked.pairing.FormatCode())}
+		owner = p.linked.pairing.FormatCode()
+		p.store = mandatesStore{p.statePath + ".mandates", fmt.Sprintf("%s/%s", p.client.cluster.ID, owner)}
+	}
+	if p.store != nil {
+		p.revocations = &revocationDirectory{p.statePath + ".revocations", owner, p.client.cluster}
 	}
 }
 
 // PersistStateWith keeps the patient's mandates and pending writes in store, or only in memory if it is nil.
 // Call it before any other method.
-func (p *Patient) PersistStateWith(store PatientStore) { p.store = store }
+func (p *Patient) PersistStateWith(store PatientStore) { p.store, p.revocations = store, nil }
 
 // setDefaultStatePath does nothing after PersistAt.
 func (p *Patient) setDefaultStatePath(deviceKey protocol.PublicKey) error {
@@ -54,7 +60,9 @@ func (p *Patient) setDefaultStatePath(deviceKey protocol.PublicKey) error {
 		}
 		directory = filepath.Join(parent, "fedfence", "devices")
 	}
-	p.PersistAt(filepath.Join(directory, deviceKey.Fingerprint().String()))
+	if p.statePath = filepath.Join(directory, deviceKey.Fingerprint().String()); p.linked != nil {
+		p.PersistAt(p.statePath)
+	}
 	return nil
 }
 
@@ -63,83 +71,6 @@ func (p *Patient) isDurable() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.store != nil || p.save != nil
-}
-
-// reloadStateLocked adopts the changes of other processes. After an error, the state in memory stands.
-func (p *Patient) reloadStateLocked() error {
-	if p.store == nil {
-		return nil
-	}
-	stored, err := p.store.LoadState()
-	if err != nil {
-		return fmt.Errorf("load patient state: %w", err)
-	}
-	p.adoptStateLocked(stored)
-	p.stopWatchersLocked()
-	return nil
-}
-
-// adoptStateLocked keeps a state that could not be saved, and adds the stored pending writes to it.
-func (p *Patient) adoptStateLocked(stored PatientState) {
-	if !p.isUnsaved {
-		p.state = stored
-		return
-	}
-	for _, write := range stored.Unacknowledged {
-		p.state.removeUnacknowledged(write)
-	}
-	p.state.Unacknowledged = slices.Concat(stored.Unacknowledged, p.state.Unacknowledged)
-	for _, study := range stored.RevokingStudies {
-		p.state.addRevokingStudy(study)
-	}
-}
-
-// updateState applies update in memory even if it cannot be saved.
-func (p *Patient) updateState(update func(*PatientState)) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	isApplied, err := false, p.statePathErr
-	if p.store != nil {
-		err = p.store.UpdateState(func(stored *PatientState) {
-			p.adoptStateLocked(*stored)
-			update(&p.state)
-			*stored, isApplied = p.state.clone(), true
-		})
-		p.isUnsaved = err != nil
-	}
-	if !isApplied {
-		update(&p.state)
-	}
-	p.stopWatchersLocked()
-	if p.changed != nil {
-		close(p.changed)
-		p.changed = nil
-	}
-	if p.save != nil {
-		err = p.save(p.state.clone())
-	}
-	if err != nil {
-		return &storageError{err}
-	}
-	return nil
-}
-
-// storageError means that a change of the patient's state holds only in memory.
-type storageError struct{ cause error }
-
-func (e *storageError) Error() string { return "save patient state: " + e.cause.Error() }
-
-func (e *storageError) Unwrap() error { return e.cause }
-
-// watchState returns the current state, and a channel that the next change in this process closes.
-func (p *Patient) watchState() (PatientState, <-chan struct{}, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.changed == nil {
-		p.changed = make(chan struct{})
-	}
-	err := p.reloadStateLocked()
-	return p.state.clone(), p.changed, err
 }
 
 type mandatesFile struct {
@@ -159,9 +90,9 @@ func (s mandatesStore) LoadState() (PatientState, error) {
 	return content.Patients[s.key], nil
 }
 
-func (s mandatesStore) UpdateState(update func(*PatientState)) error {
+func (s mandatesStore) UpdateState(lockTimeout time.Duration, update func(*PatientState)) error {
 	content := mandatesFile{mandatesFormatVersion, map[string]PatientState{}}
-	return jsonfile.UpdateValue(s.path, mandatesFormatVersion, &content, func() error {
+	return jsonfile.UpdateValueWithTimeout(lockTimeout, s.path, mandatesFormatVersion, &content, func() error {
 		state := content.Patients[s.key]
 		update(&state)
 		content.Patients[s.key] = state

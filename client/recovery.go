@@ -34,6 +34,7 @@ func (c *Client) RecoverPatient(ctx context.Context, code protocol.RecoveryCode,
 	}
 	for _, mandate := range audit.GetMandates() {
 		p.state.advanceStudy(StudyConsent{Study: mandate.GetMandate().GetStudyId(), Position: mandate.GetGrantPosition()})
+		p.state.storeStudyName(mandate.GetMandate().GetStudyId(), mandate.GetStudyName())
 	}
 	for _, revocation := range audit.GetRevocations() {
 		p.state.recordRevocation(revocation.GetStudyId(), revocation.GetPosition())

@@ -135,8 +135,8 @@ func (t *turn[F]) buildTask(
 		LearningRate: selection.LearningRate, Deadline: deadline,
 	}
 	for _, name := range selection.Scope.Fields {
-		if ctx.Err() != nil {
-			return nil, nil, context.Cause(ctx)
+		if err := t.checkCancellation(ctx); err != nil {
+			return nil, nil, err
 		}
 		field, _ := terms.FindField(name)
 		task.Columns[name] = field.Columns

@@ -2,7 +2,8 @@
 // readable only by its owner. The fedfence patient commands use these files.
 //
 // A file is never replaced by another identity. Updates are atomic and durable,
-// and a lock on PATH.lock serializes the processes that make them.
+// and a lock on PATH.lock serializes the processes that make them. A revocation
+// needs no lock: it is first stored in the directory PATH.revocations.
 package identity
 
 import (
@@ -12,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -64,7 +66,7 @@ func Recover(ctx context.Context, c *client.Client, code protocol.RecoveryCode) 
 	if err != nil {
 		return nil, err
 	}
-	identity.State = patient.GetState()
+	identity.setState(patient.GetState())
 	identity.PatientKey.PrivateKey = code.Key
 	return identity, nil
 }
@@ -89,12 +91,11 @@ func Load(path string) (*Identity, error) {
 func (i *Identity) IsRegistered() bool { return i.State.KeyGeneration > 0 }
 
 // BindCluster returns an error if the identity belongs to another cluster. An
-// identity of a cluster that was restored as this one keeps its keys, and drops
-// its mandates and positions: the restore ended the former and reuses the latter.
+// identity of a cluster that was restored as this one keeps only its keys and its pending revocations.
 func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 	if slices.Contains(cluster.PreviousIDs, i.ClusterID) {
-		i.ClusterID, i.StudyIDs = cluster.ID, nil
-		i.State = client.PatientState{KeyGeneration: i.State.KeyGeneration, UsesAuthorizedKey: i.State.UsesAuthorizedKey}
+		i.ClusterID = cluster.ID
+		i.updateState((*client.PatientState).ResetAfterRestore)
 	}
 	if i.ClusterID != cluster.ID {
 		return fmt.Errorf("identity belongs to cluster %s, but the cluster file describes %s", i.ClusterID, cluster.ID)
@@ -105,16 +106,20 @@ func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 // NewPatient returns the identity's patient. That of an identity from Load saves its state
 // in the file, and its device's beside it. While the file is locked, use OpenPatient instead.
 func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
+	return i.restorePatient(c, nil)
+}
+
+func (i *Identity) restorePatient(c *client.Client, locked *File) (*client.Patient, error) {
 	if err := i.BindCluster(c.Cluster()); err != nil {
 		return nil, err
 	}
 	if !i.IsRegistered() {
 		return nil, errors.New("the ledger has not acknowledged this identity's key: repeat the command that created the file")
 	}
-	patient, err := c.RestorePatient(i.PatientID, i.PatientKey, i.State)
+	patient, err := c.RestorePatient(i.PatientID, i.PatientKey, i.getState())
 	if err == nil && i.path != "" {
+		patient.PersistStateWith(identityStore{i, c.Cluster(), locked})
 		patient.PersistAt(i.path)
-		patient.PersistStateWith(identityStore{i, c.Cluster()})
 	}
 	return patient, err
 }
@@ -123,6 +128,9 @@ func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
 type File struct {
 	path   string
 	unlock func()
+	// mutex keeps Unlock from interrupting a patient's save.
+	mutex      sync.Mutex
+	isUnlocked bool
 }
 
 // Lock waits until it has locked the identity file at path, which need not exist.
@@ -132,11 +140,18 @@ func Lock(ctx context.Context, path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{path, unlock}, nil
+	// They hold copies of the keys.
+	jsonfile.RemoveTemporaryFiles(path)
+	return &File{path: path, unlock: unlock}, nil
 }
 
 // Unlock releases the lock.
-func (f *File) Unlock() { f.unlock() }
+func (f *File) Unlock() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isUnlocked = true
+	f.unlock()
+}
 
 // Save creates or updates the file. It refuses to replace anything except an
 // earlier state of the same identity.
@@ -150,23 +165,21 @@ func (f *File) Save(identity *Identity) error {
 			return fmt.Errorf("%s holds the keys of another identity", f.path)
 		}
 	}
-	return jsonfile.WriteValue(f.path, identity, fileMode)
+	content := *identity
+	content.setState(identity.getState())
+	return jsonfile.WriteValue(f.path, &content, fileMode)
 }
 
 // OpenPatient loads the file, and returns its identity and a patient that saves
-// every change of its state. Do not use the patient after Unlock.
+// every change of its state. Until Unlock, other processes can revoke, but not grant.
 func (f *File) OpenPatient(c *client.Client) (*Identity, *client.Patient, error) {
 	identity, err := Load(f.path)
 	if err != nil {
 		return nil, nil, err
 	}
-	patient, err := identity.NewPatient(c)
+	patient, err := identity.restorePatient(c, f)
 	if err != nil {
 		return nil, nil, err
 	}
-	patient.PersistWith(func(state client.PatientState) error {
-		identity.State = state
-		return f.Save(identity)
-	})
 	return identity, patient, nil
 }

@@ -2,6 +2,8 @@ package identity
 
 import (
 	"fmt"
+	"maps"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -17,6 +19,8 @@ func NewSpendingStore(path string, patient protocol.PatientID) client.SpendingSt
 type identityStore struct {
 	owner   *Identity
 	cluster *protocol.Cluster
+	// file is set by OpenPatient.
+	file *File
 }
 
 func (s identityStore) bindIdentity(stored *Identity) error {
@@ -32,17 +36,45 @@ func (s identityStore) LoadState() (client.PatientState, error) {
 		return client.PatientState{}, err
 	}
 	err = s.bindIdentity(stored)
-	return stored.State, err
+	return stored.getState(), err
 }
 
-func (s identityStore) UpdateState(update func(*client.PatientState)) error {
+func (s identityStore) UpdateState(lockTimeout time.Duration, update func(*client.PatientState)) error {
+	if s.file != nil {
+		s.file.mutex.Lock()
+		defer s.file.mutex.Unlock()
+		if !s.file.isUnlocked {
+			s.owner.updateState(update)
+			return s.file.Save(s.owner)
+		}
+	}
 	stored := new(Identity)
-	return jsonfile.UpdateValue(jsonfile.ResolvePath(s.owner.path), FormatVersion, stored, func() error {
+	return jsonfile.UpdateValueWithTimeout(lockTimeout, jsonfile.ResolvePath(s.owner.path), FormatVersion, stored, func() error {
 		if err := s.bindIdentity(stored); err != nil {
 			return err
 		}
 		stored.FormatVersion = FormatVersion
-		update(&stored.State)
+		stored.updateState(update)
 		return nil
 	}, 1)
+}
+
+// getState returns State with the StudyIDs, which the file has beside it.
+func (i *Identity) getState() client.PatientState {
+	state := i.State
+	state.StudyIDs = make(map[string]uint32)
+	maps.Copy(state.StudyIDs, i.StudyIDs)
+	maps.Copy(state.StudyIDs, i.State.StudyIDs)
+	return state
+}
+
+func (i *Identity) setState(state client.PatientState) {
+	i.StudyIDs, state.StudyIDs = state.StudyIDs, nil
+	i.State = state
+}
+
+func (i *Identity) updateState(update func(*client.PatientState)) {
+	state := i.getState()
+	update(&state)
+	i.setState(state)
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -88,6 +90,34 @@ func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
 	cli.requireSuccess("patient", "grant", pending, "dose-response", "--yes")
 	require.Len(t, decodeRemoteJSON[patient.RevocationRecord](cli, "patient", "revoke", enrolled, "dose-response").Ended, 1)
 	cli.requireSuccess("patient", "grant", enrolled, "dose-response", "--yes")
+}
+
+func TestGrantCommandKeepsTheActiveExpiryAndUndoesNoLaterRevocation(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 1)
+	cli.requireSuccess("study", "create", cli.writeStudy())
+	phone, recovered := cli.getPath("phone.json"), cli.getPath("recovered.json")
+	code := decodeRemoteJSON[patient.RegistrationRecord](cli, "patient", "enroll", phone).RecoveryCode
+	expiryMs := decodeRemoteJSON[patient.GrantRecord](cli, "patient", "grant", phone, "1", "--yes", "--expires=7d").ExpiryMs
+	cli.requireSuccess("patient", "recover", recovered, code)
+	require.Equal(t, expiryMs, decodeRemoteJSON[patient.GrantRecord](cli, "patient", "grant", recovered, "1", "--yes").ExpiryMs)
+
+	grant := clustertest.NewCommand(t, started.Directory, "patient", "grant", recovered, "1", "--json")
+	stdin, err := grant.StdinPipe()
+	require.NoError(t, err)
+	pipe, err := grant.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, grant.Start())
+	stderr := bufio.NewReader(pipe)
+	_, err = stderr.ReadString('?')
+	require.NoError(t, err)
+	cli.requireSuccess("patient", "revoke", recovered, "--all")
+	_, err = io.WriteString(stdin, "y\n")
+	require.NoError(t, err)
+	message, err := io.ReadAll(stderr)
+	require.NoError(t, err)
+	require.Error(t, grant.Wait())
+	require.Contains(t, string(message), "nothing was granted")
 }
 
 // The servers' clocks are set back, so this machine's clock is 400 days ahead of ledger time.

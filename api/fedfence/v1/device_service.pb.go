@@ -102,6 +102,7 @@ type DeviceMandate struct {
 	Spent           uint64   `protobuf:"varint,5,opt,name=spent,proto3" json:"spent,omitempty"`
 	Coverage        Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
 	RoundDurationMs uint32   `protobuf:"varint,7,opt,name=round_duration_ms,json=roundDurationMs,proto3" json:"round_duration_ms,omitempty"`
+	StudyName       string   `protobuf:"bytes,8,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *DeviceMandate) GetRoundDurationMs() uint32 {
 		return x.RoundDurationMs
 	}
 	return 0
+}
+
+func (x *DeviceMandate) GetStudyName() string {
+	if x != nil {
+		return x.StudyName
+	}
+	return ""
 }
 
 // ListDeviceMandatesResponse has only cluster if the patient is unknown or has no such mandate.
@@ -268,7 +276,7 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12,\n" +
-	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\"\x9f\x02\n" +
+	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\"\xbe\x02\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
@@ -276,7 +284,9 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\fsigned_terms\x18\x04 \x01(\v2\x12.fedfence.v1.TermsR\vsignedTerms\x12\x14\n" +
 	"\x05spent\x18\x05 \x01(\x04R\x05spent\x121\n" +
 	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12*\n" +
-	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\"\xf4\x01\n" +
+	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\x12\x1d\n" +
+	"\n" +
+	"study_name\x18\b \x01(\tR\tstudyName\"\xf4\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +

@@ -932,10 +932,12 @@ type AuditRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RevocationKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=fedfence.v1.RevocationKind" json:"kind,omitempty"`
 	// 0 means all studies.
-	StudyId       uint32        `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Position      uint64        `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	TimeMs        int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Ended         []*MandateRef `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
+	StudyId  uint32        `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Position uint64        `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	TimeMs   int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Ended    []*MandateRef `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
+	// That of a signed revocation, by which a client recognizes its own.
+	Nonce         []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *AuditRevocation) GetTimeMs() int64 {
 func (x *AuditRevocation) GetEnded() []*MandateRef {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *AuditRevocation) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
 	}
 	return nil
 }
@@ -1383,13 +1392,14 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\rterms_version\x18\f \x01(\rR\ftermsVersion\x12\x1d\n" +
 	"\n" +
 	"terms_hash\x18\r \x01(\fR\ttermsHash\x121\n" +
-	"\bcoverage\x18\x0e \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xc1\x01\n" +
+	"\bcoverage\x18\x0e \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xd7\x01\n" +
 	"\x0fAuditRevocation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fedfence.v1.RevocationKindR\x04kind\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12-\n" +
-	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\"\x8a\x01\n" +
+	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\fR\x05nonce\"\x8a\x01\n" +
 	"\rAuthorizedKey\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +

@@ -1,7 +1,10 @@
 import itertools
 import json
+import random
+import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -36,6 +39,16 @@ def build_program(package, directory):
     path = directory / Path(package).name
     subprocess.run(["go", "build", "-buildvcs=false", "-o", path, package], cwd=ROOT, check=True)
     return path
+
+
+def reserve_address(reservations):
+    """Reserve a port as the package freeport does, with a UDP socket that the ExitStack `reservations` closes."""
+    while True:
+        address = "127.0.0.1", random.randrange(10_100, 16_000)
+        with suppress(OSError), socket.socket() as probe:
+            reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(address)
+            probe.bind(address)
+            return "{}:{}".format(*address)
 
 
 class Cluster:

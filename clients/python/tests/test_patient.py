@@ -2,9 +2,10 @@ import hashlib
 import json
 import shutil
 import socket
+import subprocess
 import time
 from contextlib import contextmanager
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 
 import pytest
 
@@ -131,10 +132,59 @@ def test_revocation_proceeds_while_the_file_is_locked(study, patient, identity_f
     assert patient.get_mandate(study.id).index == 1
 
 
+def test_python_and_go_finish_each_others_revocations(cluster, study, patient, identity_file, tmp_path):
+    patient.grant_consent(study)
+    with lock_file(identity_file, 1):
+        with expect_lost_message(patient.client, is_delivered=False):
+            patient.revoke_consent(study)
+        patient.store.save_changes = lambda _: None
+    cluster.run_command("patient", "grant", identity_file, study.name, "--yes")
+    assert list_states(patient) == ["revoked", "active"]
+
+    with socket.socket() as refusing, lock_file(identity_file, 1):
+        refusing.bind(("127.0.0.1", 0))
+        ledgers = [{"name": "refusing", "address": f"127.0.0.1:{refusing.getsockname()[1]}"}]
+        description = json.loads(cluster.cluster_file.read_text()) | {"ledgers": ledgers}
+        (tmp_path / "cluster.json").write_text(json.dumps(description))
+        arguments = ["patient", "revoke", identity_file, study.name, "--timeout=1ms", "--cluster", tmp_path]
+        assert subprocess.run([cluster.binary, *arguments]).returncode == 1
+    assert [receipt.ended_count for receipt in Patient(patient.client, identity_file).resend_revocations()] == [1]
+
+
+def test_save_removes_the_temporary_files_of_killed_processes(patient, identity_file):
+    (temporary := identity_file.with_name(identity_file.name + ".tmp-123")).touch()
+    patient.revoke_all_consent()
+    assert not temporary.exists()
+
+
+def test_grant_from_a_recovered_file_keeps_the_expiry(cluster, study, patient, tmp_path):
+    patient.grant_consent(study, expiry=timedelta(days=7))
+    cluster.run_command("patient", "recover", tmp_path / "recovered.json", patient.create_recovery_code())
+    recovered = Patient(patient.client, tmp_path / "recovered.json")
+    recovered.grant_consent(study)
+    assert recovered.get_mandate(study.id).grant.expiry_ms == patient.get_mandate(study.id).grant.expiry_ms
+
+
+def test_signed_revocation_of_an_earlier_release_survives_a_restore(cluster, study, patient, identity_file):
+    patient.grant_consent(study)
+    with expect_lost_message(patient.client, is_delivered=False):
+        patient.revoke_consent(study)
+    shutil.rmtree(f"{identity_file}.revocations")
+    restored = cluster.build_client()
+    restored.cluster_id, restored.previous_cluster_ids = bytes(16), [restored.cluster_id]
+    (request,) = Patient(restored, identity_file).store.load_state().list_revocations()
+    assert (request.study_id, request.study_name) == (0, study.name)
+
+
 def test_invalid_input_signs_nothing(study, patient, identity_file):
     content = identity_file.read_bytes()
     with pytest.raises(InvalidDataError, match="in the future"):
         patient.grant_consent(study, expiry=timedelta(days=-1))
+    for expiry in (date(2999, 1, 1), "2999-01-01", 2**45, 0):
+        with pytest.raises(InvalidDataError, match="expected a datetime"):
+            patient.grant_consent(study, expiry=expiry)
+    with pytest.raises(InvalidDataError, match="study is empty"):
+        patient.revoke_consent("")
     with pytest.raises(InvalidDataError, match="device key"):
         patient.grant_consent(study, device_keys=[b"short"])
     with pytest.raises(RejectionError, match="not_found"):

@@ -20,7 +20,8 @@ import (
 const (
 	privateMode       = 0o600
 	lockRetryInterval = 5 * time.Millisecond
-	updateLockTimeout = 10 * time.Second
+	// LockTimeout is how long UpdateValue waits for the lock.
+	LockTimeout = 10 * time.Second
 )
 
 // ResolvePath follows symbolic links, because an atomic replacement of a link would detach it from its file.
@@ -45,11 +46,16 @@ func LockPath(ctx context.Context, path string) (unlock func(), err error) {
 // UpdateValue locks path, reads value if the file exists, and calls update. It writes
 // value only if update changed it. The file is readable only by its owner.
 func UpdateValue(path string, formatVersion int, value any, update func() error, earlierVersions ...int) error {
-	ctx, cancel := context.WithTimeout(context.Background(), updateLockTimeout)
-	defer cancel()
+	return UpdateValueWithTimeout(LockTimeout, path, formatVersion, value, update, earlierVersions...)
+}
+
+// UpdateValueWithTimeout is UpdateValue with lockTimeout instead of LockTimeout.
+func UpdateValueWithTimeout(lockTimeout time.Duration, path string, formatVersion int, value any, update func() error, earlierVersions ...int) error {
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
 	unlock, err := LockPath(ctx, path)
 	if err != nil {
 		return err
@@ -66,12 +72,12 @@ func UpdateValue(path string, formatVersion int, value any, update func() error,
 	if current, err := json.Marshal(value); err == nil && bytes.Equal(previous, current) {
 		return nil
 	}
-	removeTemporaryFiles(path)
+	RemoveTemporaryFiles(path)
 	return WriteValue(path, value, privateMode)
 }
 
-// removeTemporaryFiles deletes what killed writers of path left behind.
-func removeTemporaryFiles(path string) {
+// RemoveTemporaryFiles deletes what killed writers of path left behind. The caller must hold the lock.
+func RemoveTemporaryFiles(path string) {
 	directory, name := filepath.Dir(path), filepath.Base(path)
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {

@@ -40,14 +40,7 @@ of its devices, and only the patient can grant it again.
 				return err
 			}
 			return command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
-				if allStudies {
-					return revokeAsDevice(ctx, cmd, exchange, device, protocol.AllStudies)
-				}
-				study, err := exchange.FindStudy(ctx, arguments[1])
-				if err != nil {
-					return fmt.Errorf("%w\nNothing was revoked", err)
-				}
-				return revokeAsDevice(ctx, cmd, exchange, device, study.GetId())
+				return revokeAsDevice(ctx, cmd, exchange, device, arguments[1:])
 			})
 		},
 	}
@@ -55,12 +48,21 @@ of its devices, and only the patient can grant it again.
 	return command.AddRemoteFlags(cmd)
 }
 
-func revokeAsDevice(ctx context.Context, cmd *cobra.Command, exchange *client.Client, device *identity.Device, study uint32) error {
+// revokeAsDevice revokes all studies if studyArguments is empty.
+func revokeAsDevice(ctx context.Context, cmd *cobra.Command, exchange *client.Client, device *identity.Device, studyArguments []string) error {
 	patient, err := device.NewLinkedPatient(exchange)
 	if err != nil {
 		return err
 	}
-	receipts, err := patient.RevokeMandates(ctx, study)
+	var receipts []*fedfencev1.Receipt
+	if len(studyArguments) == 0 {
+		receipts, err = patient.RevokeMandates(ctx, protocol.AllStudies)
+	} else {
+		receipts, err = patient.RevokeMandatesByName(ctx, studyArguments[0])
+	}
+	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) {
+		return fmt.Errorf("%w\nNothing was revoked", err)
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe ledger has acknowledged %d revocations, and other mandates may still be in force. Repeat the command, or let 'fedfence device run' finish it", err, len(receipts))
 	}

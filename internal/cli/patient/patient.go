@@ -3,7 +3,6 @@ package patient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -61,26 +60,8 @@ func lockIdentityFile(cmd *cobra.Command, path string) (*identity.File, error) {
 	return identity.Lock(ctx, path)
 }
 
-// runWithPatient calls run with the patient of a locked identity file, who saves each change of state.
+// runWithPatient calls run with the patient of an identity file, who locks the file only to save a change.
 func runWithPatient(cmd *cobra.Command, path string, run func(context.Context, *identity.Identity, *client.Patient) error) error {
-	return command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
-		file, err := lockIdentityFile(cmd, path)
-		if err != nil {
-			return errors.Join(errIdentityNotLocked, err)
-		}
-		defer file.Unlock()
-		opened, patient, err := file.OpenPatient(exchange)
-		if err != nil {
-			return err
-		}
-		return run(ctx, opened, patient)
-	})
-}
-
-var errIdentityNotLocked = errors.New("cannot update the identity file")
-
-// runWithUnsavedPatient is like runWithPatient, but only reads the identity file.
-func runWithUnsavedPatient(cmd *cobra.Command, path string, run func(context.Context, *identity.Identity, *client.Patient) error) error {
 	loaded, err := loadIdentity(cmd, path)
 	if err != nil {
 		return err
@@ -90,7 +71,6 @@ func runWithUnsavedPatient(cmd *cobra.Command, path string, run func(context.Con
 		if err != nil {
 			return err
 		}
-		patient.PersistStateWith(nil)
 		return run(ctx, loaded, patient)
 	})
 }

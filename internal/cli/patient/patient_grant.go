@@ -32,6 +32,8 @@ type grantProposal struct {
 	study    *fedfencev1.Study
 	terms    display.TermsRecord
 	expiryMs int64
+	// decisionState is from before the command's first wait.
+	decisionState client.PatientState
 }
 
 func newPatientGrantCommand() *cobra.Command {
@@ -63,6 +65,7 @@ those terms. The mandate supersedes the patient's previous one for the study.`,
 
 func fetchProposal(cmd *cobra.Command, path, nameOrID string) (proposal grantProposal, err error) {
 	err = RunWithSubject(cmd, []string{path}, func(ctx context.Context, subject AuditSubject) error {
+		proposal.decisionState = subject.patient.GetState()
 		now, err := command.FetchLedgerTime(ctx, subject.Exchange)
 		if err != nil {
 			return err
@@ -76,14 +79,14 @@ func fetchProposal(cmd *cobra.Command, path, nameOrID string) (proposal grantPro
 		if proposal.terms, err = display.ParseStudyTermsRecord(proposal.study); err != nil {
 			return err
 		}
-		proposal.expiryMs, err = selectExpiry(cmd, subject.patient, proposal.study.GetId(), now)
+		proposal.expiryMs, err = selectExpiry(ctx, cmd, subject.patient, proposal.study, now)
 		return err
 	})
 	return proposal, err
 }
 
 // selectExpiry does not let a signature of amended terms extend consent, unless the patient asks for that.
-func selectExpiry(cmd *cobra.Command, patient *client.Patient, studyID uint32, now time.Time) (expiryMs int64, err error) {
+func selectExpiry(ctx context.Context, cmd *cobra.Command, patient *client.Patient, study *fedfencev1.Study, now time.Time) (expiryMs int64, err error) {
 	if cmd.Flags().Changed(command.ExpiresFlag) {
 		expiry, err := command.ParseTime(command.ExpiresFlag, command.GetFlag(cmd, command.ExpiresFlag), now)
 		if err == nil && !expiry.After(now) {
@@ -91,8 +94,8 @@ func selectExpiry(cmd *cobra.Command, patient *client.Patient, studyID uint32, n
 		}
 		return expiry.UnixMilli(), err
 	}
-	if active, isActive := patient.GetMandate(studyID); isActive && !consent.IsExpired(active.Grant.ExpiryMs, now.UnixMilli()) {
-		return active.Grant.ExpiryMs, nil
+	if expiryMs, err = patient.FetchActiveExpiry(ctx, study); err != nil || expiryMs > 0 {
+		return expiryMs, err
 	}
 	return now.Add(defaultMandateDuration).UnixMilli(), nil
 }
@@ -108,17 +111,9 @@ func (p grantProposal) printText(writer io.Writer, language string) {
 func grantMandate(cmd *cobra.Command, path string, proposal grantProposal, conflictPosition uint64) error {
 	study, expiryMs := proposal.study, proposal.expiryMs
 	return runWithPatient(cmd, path, func(ctx context.Context, opened *identity.Identity, patient *client.Patient) error {
-		if opened.StudyIDs == nil {
-			opened.StudyIDs = map[string]uint32{}
-		}
-		opened.StudyIDs[study.GetName()] = study.GetId()
 		request := client.NewGrantRequest(study, expiryMs, opened.DeviceKey.PublicKey())
+		request.DecisionState, request.OverridePosition = &proposal.decisionState, conflictPosition
 		receipt, err := patient.Grant(ctx, request)
-		// Only the ledger's own position enters the identity file, never a mistyped one.
-		if conflictPosition > 0 && client.GetRejection(err).GetCurrentPosition() == conflictPosition {
-			patient.AcceptConflict(study.GetId(), conflictPosition)
-			receipt, err = patient.Grant(ctx, request)
-		}
 		if receipt == nil {
 			return explainGrantFailure(err)
 		}
@@ -139,7 +134,10 @@ func grantMandate(cmd *cobra.Command, path string, proposal grantProposal, confl
 func explainGrantFailure(err error) error {
 	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT) {
 		position := client.GetRejection(err).GetCurrentPosition()
-		return fmt.Errorf("nothing was granted: the ledger has a grant or revocation at position %d that did not come from this identity file\n"+
+		if position == 0 {
+			return errors.New("nothing was granted: the study was revoked after this command began")
+		}
+		return fmt.Errorf("nothing was granted: by position %d, the ledger has a grant or revocation that was not in this identity file when the command began\n"+
 			"'fedfence patient audit' shows it. To grant anyway, add --override %d", position, position)
 	}
 	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_TERMS_CHANGED) {

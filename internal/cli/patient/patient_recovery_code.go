@@ -36,7 +36,7 @@ once. It and all earlier codes are valid until the registrar replaces the patien
 }
 
 func createRecoveryCode(cmd *cobra.Command, path string) (record RecoveryCodeRecord, err error) {
-	err = runWithUnsavedPatient(cmd, path, func(ctx context.Context, loaded *identity.Identity, patient *client.Patient) error {
+	err = runWithPatient(cmd, path, func(ctx context.Context, loaded *identity.Identity, patient *client.Patient) error {
 		code, receipt, err := patient.CreateRecoveryCode(ctx)
 		if err == nil {
 			record = RecoveryCodeRecord{newReceiptRecord(loaded.PatientID, receipt), code.FormatCode()}

@@ -224,6 +224,7 @@ func (a *audit) addMandate(record *fedfencev1.Record) error {
 
 func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err error) {
 	kind := fedfencev1.RevocationKind_REVOCATION_KIND_PATIENT
+	var nonce []byte
 	switch record.Command.GetKind().(type) {
 	case *fedfencev1.Command_RegistrarRevoke:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
@@ -237,7 +238,10 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 		}
 	case *fedfencev1.Command_Revocation:
 		var revocation *protocol.Revocation
-		if revocation, err = schema.ParseRecordedPayload[*protocol.Revocation](record.Command.GetRevocation()); err == nil && revocation.IsByDevice() {
+		if revocation, err = schema.ParseRecordedPayload[*protocol.Revocation](record.Command.GetRevocation()); err != nil {
+			return err
+		}
+		if nonce = revocation.Nonce[:]; revocation.IsByDevice() {
 			kind = fedfencev1.RevocationKind_REVOCATION_KIND_DEVICE
 		}
 	case *fedfencev1.Command_Restore:
@@ -245,7 +249,7 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 		record.Ended, err = a.listSuspendedMandates(record.Position)
 	}
 	a.response.Revocations = append(a.response.Revocations, &fedfencev1.AuditRevocation{
-		Kind: kind, StudyId: studyID, Position: record.Position, TimeMs: record.TimeMs, Ended: record.Ended,
+		Kind: kind, StudyId: studyID, Position: record.Position, TimeMs: record.TimeMs, Ended: record.Ended, Nonce: nonce,
 	})
 	return err
 }

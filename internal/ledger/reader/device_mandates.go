@@ -51,7 +51,7 @@ func (p Participation) readDeviceMandate(reader pebble.Reader, deviceKey protoco
 	}
 	return &fedfencev1.DeviceMandate{
 		Grant: record.Command.GetGrant(), Index: p.Index, Position: record.Position,
-		SignedTerms: terms, Spent: p.Spent, RoundDurationMs: p.Study.Config.DurationMs,
+		SignedTerms: terms, Spent: p.Spent, RoundDurationMs: p.Study.Config.DurationMs, StudyName: p.Study.Name,
 		Coverage: p.getCoverage(consent.Mandate{Scope: grant.Scope, GrantPosition: record.Position, ExpiryMs: grant.ExpiryMs}, timeMs),
 	}, nil
 }

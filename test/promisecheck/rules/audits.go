@@ -33,7 +33,11 @@ func (c *checker) checkAudits() {
 		}
 		revocations := slices.DeleteFunc(slices.Clone(p.revocations), func(r *v1.AuditRevocation) bool { return r.GetPosition() > windowEnd })
 		actualRevocations := proto.CloneOf(&v1.GetAuditResponse{Revocations: response.GetRevocations()}).GetRevocations()
-		for _, revocation := range actualRevocations {
+		for i, revocation := range actualRevocations {
+			// A replica of an earlier release lists no nonces.
+			if len(revocation.GetNonce()) == 0 && i < len(revocations) {
+				revocation.Nonce = revocations[i].GetNonce()
+			}
 			revocation.Ended = sortReferences(revocation.GetEnded())
 		}
 		c.expectCondition("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),

@@ -104,8 +104,13 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 }
 
 func (c *checker) applyRevocation(record *v1.Record, p *patient, kind v1.RevocationKind, study uint32) {
+	var nonce []byte
+	if payload, err := protocol.ParsePayload(record.GetCommand().GetRevocation().GetPayload()); err == nil {
+		header := payload.GetHeader()
+		nonce = header.Nonce[:]
+	}
 	p.revocations = append(p.revocations, &v1.AuditRevocation{
-		Kind: kind, StudyId: study, Position: record.GetPosition(), TimeMs: record.GetTimeMs(),
+		Kind: kind, StudyId: study, Position: record.GetPosition(), TimeMs: record.GetTimeMs(), Nonce: nonce,
 		Ended: c.endMandates(record, p, study, v1.MandateState_MANDATE_STATE_REVOKED),
 	})
 	c.report.Counts["log/"+kind.String()]++

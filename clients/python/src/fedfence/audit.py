@@ -12,6 +12,8 @@ from fedfence.privacy import compute_epsilon
 from fedfence.scope import Scope
 from fedfence.terms import Terms
 
+_MAX_EVENT_COUNT_PER_PAGE = 1000
+
 
 @dataclass(frozen=True)
 class AuditMandate:
@@ -55,6 +57,8 @@ class AuditRevocation:
     """0 means all studies."""
     position: int
     time_ms: int
+    nonce: bytes = b""
+    """That of a signed revocation."""
 
 
 @dataclass(frozen=True)
@@ -121,6 +125,17 @@ def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit
         request = {"pageSize": page_size, "pageToken": page_token}
         pages.append(call_as_patient(client, identity, "PatientService/GetAudit", request))
         page_token = pages[-1].get("nextPageToken", "")
+    return _parse_pages(pages)
+
+
+def fetch_consent_history(client: Client, identity: Identity) -> Audit:
+    """Return an audit with all grants and revocations, which may lack contributions."""
+    audit = _parse_pages([call_as_patient(client, identity, "PatientService/GetAudit", {"pageSize": 1})])
+    is_complete = len(audit.mandates) + len(audit.revocations) < _MAX_EVENT_COUNT_PER_PAGE
+    return audit if is_complete else fetch_audit(client, identity)
+
+
+def _parse_pages(pages: list[JsonObject]) -> Audit:
     contributions = [_parse_contribution(item) for page in pages for item in page.get("contributions", [])]
     return Audit(
         position=get_integer(pages[0], "position"),
@@ -163,6 +178,7 @@ def _parse_revocation(message: JsonObject) -> AuditRevocation:
         study_id=get_integer(message, "studyId"),
         position=get_integer(message, "position"),
         time_ms=get_integer(message, "timeMs"),
+        nonce=decode_base64(message.get("nonce", "")),
     )
 
 

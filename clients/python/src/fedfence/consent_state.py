@@ -1,10 +1,12 @@
 """What a patient remembers of their own writes. It is the key "state" of an identity file."""
 
-from dataclasses import dataclass, field
+from copy import copy
+from dataclasses import dataclass, field, replace
 
 from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload
 from fedfence.encoding import JsonObject, decode_base64, encode_base64
 from fedfence.errors import InvalidDataError
+from fedfence.revocations import RevocationRequest, RevokedMandate
 from fedfence.terms import Terms
 
 
@@ -30,6 +32,10 @@ class ConsentState:
     round_ms_by_terms: dict[Terms, int] = field(default_factory=dict)
     # Set if the identity's key is that of a recovery code.
     uses_authorized_key: bool = False
+    # Names of granted studies, so that a revocation by name needs no lookup.
+    study_ids: dict[str, int] = field(default_factory=dict)
+    # The revocations that the ledger has not answered, by nonce. A StateStore keeps them in its directory.
+    requests: dict[bytes, RevocationRequest] = field(default_factory=dict)
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "ConsentState":
@@ -47,9 +53,16 @@ class ConsentState:
             for item in message.get("terms", [])
         }
         generation, position = int(message["key_generation"]), int(message["all_studies_position"])
-        return cls(generation, position, studies, unacknowledged, terms, bool(message.get("uses_authorized_key")))
+        state = cls(generation, position, studies, unacknowledged, terms, bool(message.get("uses_authorized_key")))
+        requests = map(RevocationRequest.parse_json, message.get("revocation_requests", []))
+        state.study_ids, state.requests = dict(message.get("study_ids", {})), {item.nonce: item for item in requests}
+        return state
+
+    def copy_state(self) -> "ConsentState":
+        return ConsentState(**{name: copy(value) for name, value in vars(self).items()})
 
     def format_json(self) -> JsonObject:
+        """It omits `study_ids` and `requests`."""
         hashes = {write.terms_hash for signed in self.list_writes() if isinstance(write := signed.parse_write(), Grant)}
         return {
             "key_generation": self.key_generation,
@@ -77,7 +90,7 @@ class ConsentState:
 
     def get_mandate(self, study_id: int) -> Mandate | None:
         consent = self.studies.get(study_id, StudyConsent())
-        if consent.position < self.all_studies_position or self.list_unacknowledged_revocations(study_id):
+        if consent.position < self.all_studies_position or self.list_revocations(study_id):
             return None
         grant = consent.grant.parse_write() if consent.grant else None
         if not isinstance(grant, Grant) or grant.study_id != study_id:
@@ -92,14 +105,45 @@ class ConsentState:
     def list_mandates(self) -> list[Mandate]:
         return [mandate for study_id in self.studies if (mandate := self.get_mandate(study_id))]
 
-    def list_unacknowledged_revocations(self, study_id: int | None = None) -> list[SignedPayload]:
-        """Return those that affect the study, or all if `study_id` is None."""
-        return [
-            signed
+    def list_revoked_mandates(self, study_id: int) -> tuple[RevokedMandate, ...]:
+        """Return the known mandates of one study, or of ALL_STUDIES, also if their revocation is pending."""
+        return tuple(
+            RevokedMandate(known_id, known.position, known.grant.parse_write().header.key_generation)
+            for known_id, known in self.studies.items()
+            if known.grant and study_id in (known_id, ALL_STUDIES)
+        )
+
+    def find_study_name(self, study_id: int) -> str:
+        return next((name for name, known_id in self.study_ids.items() if known_id == study_id), "")
+
+    def list_revocations(self, study_id: int | None = None, name: str = "") -> list[RevocationRequest]:
+        """Return the pending requests that no other replaces, of one study, or all if `study_id` is None."""
+        # Earlier releases stored only signed writes.
+        requests = {
+            write.header.nonce: RevocationRequest(
+                write.header.cluster_id, write.study_id, self.find_study_name(write.study_id), write.header.nonce
+            )
             for signed in self.unacknowledged
             if isinstance(write := signed.parse_write(), Revocation)
-            and (study_id is None or write.study_id in (study_id, ALL_STUDIES))
+        } | self.requests
+        replaced_nonces = {nonce for request in requests.values() for nonce in request.replaced_nonces}
+        return [
+            request
+            for request in requests.values()
+            if request.nonce not in replaced_nonces
+            and (study_id is None or request.may_affect_study(study_id, name or self.find_study_name(study_id)))
         ]
+
+    def remove_revocation(self, request: RevocationRequest) -> None:
+        """Remove the request, those that it replaces, and their signed writes."""
+        nonces = request.list_nonces()
+        self.requests = {nonce: other for nonce, other in self.requests.items() if nonce not in nonces}
+        self.unacknowledged = [item for item in self.unacknowledged if item.parse_write().header.nonce not in nonces]
+
+    def drop_mandate(self, study_id: int, position: int) -> None:
+        """Record that the mandate at `position` has ended, by a write whose position is unknown."""
+        if (known := self.studies.get(study_id)) and known.position == position:
+            self.studies[study_id] = replace(known, grant=None)
 
     def list_unacknowledged_grants(self, study_id: int, position_limit: int) -> list[SignedPayload]:
         """Return those for the study that name a position below `position_limit`."""
@@ -111,6 +155,10 @@ class ConsentState:
             and write.previous_position < position_limit
         ]
 
+    def add_unacknowledged(self, signed: SignedPayload) -> None:
+        if all(other.payload != signed.payload for other in self.unacknowledged):
+            self.unacknowledged.append(signed)
+
     def remove_unacknowledged(self, *writes: SignedPayload) -> None:
         self.unacknowledged = [write for write in self.unacknowledged if write not in writes]
 
@@ -119,14 +167,14 @@ class ConsentState:
         if consent.position > self.studies.get(study_id, StudyConsent()).position:
             self.studies[study_id] = consent
 
-    def record_receipt(self, signed: SignedPayload, position: int, mandate_index: int) -> None:
-        write = signed.parse_write()
-        self.remove_unacknowledged(signed)
-        if isinstance(write, Grant):
-            self.advance_study(write.study_id, StudyConsent(position, mandate_index, signed))
-            # Any other grant that names an earlier position is superseded or can never commit.
-            self.remove_unacknowledged(*self.list_unacknowledged_grants(write.study_id, position))
-        elif write.study_id == ALL_STUDIES:
+    def record_grant(self, signed: SignedPayload, position: int, mandate_index: int) -> None:
+        study_id = signed.parse_write().study_id
+        self.advance_study(study_id, StudyConsent(position, mandate_index, signed))
+        # Any other grant that names an earlier position is superseded or can never commit.
+        self.remove_unacknowledged(signed, *self.list_unacknowledged_grants(study_id, position))
+
+    def record_revocation(self, study_id: int, position: int) -> None:
+        if study_id == ALL_STUDIES:
             self.all_studies_position = max(self.all_studies_position, position)
         else:
-            self.advance_study(write.study_id, StudyConsent(position))
+            self.advance_study(study_id, StudyConsent(position))

@@ -1,6 +1,7 @@
 """Versioned JSON files, and updates that are atomic, durable and serialized across processes."""
 
 import fcntl
+import glob
 import json
 import os
 import tempfile
@@ -27,6 +28,9 @@ def read_json_file(path: Path, version_key: str = "format_version", max_version:
 
 
 def write_json_file(path: Path, content: JsonObject) -> None:
+    """The caller must hold the lock, so any temporary file is that of a killed writer. It may hold keys."""
+    for temporary in path.parent.glob(glob.escape(path.name) + ".tmp-*"):
+        temporary.unlink(missing_ok=True)
     write_file(path, json.dumps(content, indent=2).encode() + b"\n")
 
 
@@ -41,7 +45,11 @@ def write_file(path: Path, data: bytes) -> None:
         Path(temporary_name).replace(path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
-    directory = os.open(path.parent, os.O_RDONLY)
+    sync_directory(path.parent)
+
+
+def sync_directory(path: Path) -> None:
+    directory = os.open(path, os.O_RDONLY)
     try:
         os.fsync(directory)
     finally:

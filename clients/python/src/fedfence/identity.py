@@ -1,6 +1,8 @@
 """Identity files, in the format of `fedfence patient enroll`."""
 
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -9,7 +11,7 @@ from fedfence.consent import Header, SignedPayload
 from fedfence.consent_state import ConsentState
 from fedfence.encoding import ID_SIZE, JsonObject, decode_id
 from fedfence.errors import InvalidDataError, report_malformed
-from fedfence.files import read_json_file, write_json_file
+from fedfence.files import lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 
 # Version 1 lacks the signed terms.
@@ -22,8 +24,6 @@ class Identity:
     patient_id: bytes
     patient_key: PrivateKey
     device_key: PrivateKey
-    # Names of granted studies, so that a revocation by name needs no lookup.
-    study_ids: dict[str, int] = field(default_factory=dict)
     state: ConsentState = field(default_factory=ConsentState)
     # The file as it was read. Saving keeps the keys that this library does not use.
     content: JsonObject = field(default_factory=dict, repr=False)
@@ -42,16 +42,14 @@ class Identity:
                 decode_id(content["patient_id"]),
                 PrivateKey.parse_text(content["patient_key"]),
                 PrivateKey.parse_text(content["device_key"]),
-                dict(content.get("study_ids", {})),
-                ConsentState.parse_json(content["state"]),
+                ConsentState.parse_json({"study_ids": content.get("study_ids", {})} | content["state"]),
                 content,
             )
             if identity.cluster_id in client.previous_cluster_ids:
-                # The restore from a backup ended every mandate.
-                identity.cluster_id, identity.study_ids = client.cluster_id, {}
-                identity.state = ConsentState(
-                    identity.state.key_generation, uses_authorized_key=identity.state.uses_authorized_key
-                )
+                # The restore from a backup ended every mandate, but the patient may have granted again elsewhere.
+                identity.cluster_id, previous = client.cluster_id, identity.state
+                identity.state = ConsentState(previous.key_generation, uses_authorized_key=previous.uses_authorized_key)
+                identity.state.requests = {request.nonce: request for request in previous.list_revocations()}
             if identity.cluster_id != client.cluster_id:
                 raise InvalidDataError(f"cluster_id is {identity.cluster_id.hex()}, expected {client.cluster_id.hex()}")
             for write in identity.state.list_writes():
@@ -66,7 +64,7 @@ class Identity:
             "patient_id": self.patient_id.hex(),
             "patient_key": self.patient_key.format_text(),
             "device_key": self.device_key.format_text(),
-            "study_ids": self.study_ids,
+            "study_ids": self.state.study_ids,
             "state": self.state.format_json(),
         }
         write_json_file(path, self.content | content)
@@ -76,3 +74,33 @@ class Identity:
 
     def sign_payload(self, payload: bytes) -> SignedPayload:
         return SignedPayload.sign_payload(payload, self.patient_key, is_patient_key=not self.state.uses_authorized_key)
+
+
+class IdentityFile:
+    """The StateFile of a Patient."""
+
+    def __init__(self, path: Path, client: Client, patient_key: PrivateKey) -> None:
+        self._path, self._client, self._patient_key = path, client, patient_key
+        self._cache: tuple[bytes | None, ConsentState] = None, ConsentState()
+
+    def load_state(self) -> ConsentState:
+        # A waiting Participant polls this. A modification time is too coarse to reveal every revocation.
+        content, (cached_content, state) = self._path.read_bytes(), self._cache
+        if content != cached_content:
+            state = self._load_identity().state
+            if self._path.read_bytes() == content:
+                self._cache = content, state
+        return state
+
+    @contextmanager
+    def update_state(self, lock_timeout_seconds: float) -> Iterator[ConsentState]:
+        with lock_file(self._path, lock_timeout_seconds):
+            identity = self._load_identity()
+            yield identity.state
+            identity.save_file(self._path)
+
+    def _load_identity(self) -> Identity:
+        identity = Identity.load_file(self._path, self._client)
+        if identity.patient_key.public_key != self._patient_key.public_key:
+            raise InvalidDataError(f"{self._path} now holds the keys of another identity")
+        return identity

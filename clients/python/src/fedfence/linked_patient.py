@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from fedfence.client import Client, Study
@@ -10,13 +11,16 @@ from fedfence.codes import format_device_key, format_pairing_code, parse_pairing
 from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
 from fedfence.consent_state import ConsentState, StudyConsent
 from fedfence.encoding import JsonObject, decode_base64, get_integer
-from fedfence.errors import InvalidDataError, RejectionError, check_range, report_malformed
+from fedfence.errors import InvalidDataError, RejectionError, report_malformed
 from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
-from fedfence.mandates_file import LinkedState, MandatesFile
+from fedfence.mandates_file import MandatesFile
 from fedfence.receipt import Receipt, send_write
+from fedfence.revocations import RevocationRequest, RevokedMandate
+from fedfence.revoker import Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile, list_device_mandates
+from fedfence.state_store import StateStore
 from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
@@ -37,7 +41,7 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
     return format_device_key(key.public_key)
 
 
-class LinkedPatient:
+class LinkedPatient(Revoker):
     """The mandates that name a linked device. It cannot grant or audit. It is safe for concurrent use."""
 
     def __init__(self, client: Client, device_file: FilePath) -> None:
@@ -51,9 +55,9 @@ class LinkedPatient:
         self.schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
         # The start of the latest sync_mandates, on the monotonic clock.
         self.sync_time = -math.inf
-        self._file = MandatesFile(self.path, f"{client.cluster_id.hex()}/{format_pairing_code(*pairing)}")
-        # By grant position. A repeated write gets the receipt of the first.
-        self._revocations: dict[int, SignedPayload] = {}
+        owner = format_pairing_code(*pairing)
+        self._file = MandatesFile(self.path, f"{client.cluster_id.hex()}/{owner}")
+        self.store = StateStore(client, self._file, self.path, owner)
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()
         if not self._file.has_state():
@@ -63,21 +67,12 @@ class LinkedPatient:
         """Ask the ledger only about a name that the device has not looked up before."""
         if not isinstance(study, str):
             return study.id if isinstance(study, Study) else study
+        if known_id := self.store.load_state(skips_errors=True).study_ids.get(study):
+            return known_id
         if not isinstance(study_id := self.schedule_file.read_entries().get(key := f"study_id/{study}"), int):
             study_id = self.client.get_study(study).id
             self.schedule_file.update_entries({key: study_id})
         return study_id
-
-    def get_mandate(self, study_id: int) -> Mandate | None:
-        """Return the study's mandate from the stored list, unless the device has revoked it."""
-        return next((mandate for mandate in self.list_mandates() if mandate.grant.study_id == study_id), None)
-
-    def list_mandates(self) -> list[Mandate]:
-        state = self._file.load_state()
-        return [mandate for mandate in state.mandates if not state.is_revoking(mandate)]
-
-    def has_pending_revocations(self) -> bool:
-        return bool(self._file.load_state().revoking_ids)
 
     def revoke_mandates(self, study: Study | str | int = ALL_STUDIES) -> list[Receipt]:
         """End the mandates that name this device, for one study or for all. Training stops before anything is sent.
@@ -85,46 +80,48 @@ class LinkedPatient:
         Each mandate ends for all of its devices, and only the patient can grant it again.
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
         """
-        study_id = self.find_study_id(study)
-        check_range("study ID", study_id, ALL_STUDIES, 2**32 - 1)
-        self._file.update_state(lambda state: state.revoking_ids.add(study_id))
-        return self._finish_revocations({study_id})
+        request = self._build_request(study)
+        if not request.needs_lookup():
+            mandates = self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
+            request = replace(request, mandates=mandates)
+        self.store.apply_request(request)
+        return self._save_and_send(request)
 
-    def resend_revocations(self) -> list[Receipt]:
-        """Finish the calls of revoke_mandates that an error or the end of a process interrupted."""
-        study_ids = set(self._file.load_state().revoking_ids)
-        return self._finish_revocations(study_ids) if study_ids else []
-
-    def _finish_revocations(self, study_ids: set[int]) -> list[Receipt]:
-        """Also end the mandates of which the device learns only from the ledger."""
-
-        def list_targets() -> list[Mandate]:
-            mandates = self._file.load_state().mandates
-            return [mandate for mandate in mandates if study_ids & {mandate.grant.study_id, ALL_STUDIES}]
-
-        receipts = []
+    def _send_request(self, request: RevocationRequest) -> list[Receipt]:
+        """Also end the mandates that only the ledger lists, except those granted after a receipt of the request."""
+        receipts, errors, unsent = [], [], request.mandates
         while True:
-            receipts += [receipt for mandate in list_targets() if (receipt := self._send_revocation(mandate))]
-            self.sync_mandates()
-            if not list_targets():
-                self._file.update_state(lambda state: state.revoking_ids.difference_update(study_ids))
-                return receipts
+            for mandate in unsent:
+                try:
+                    receipts.append(self._send_revocation(request.nonce, mandate))
+                except RejectionError as error:
+                    # Usually the mandate has ended. The next list has the one that superseded it, if any.
+                    errors.append(error)
+            position_limit = min((receipt.position for receipt in receipts), default=math.inf)
+            listed = self._fetch_mandates().list_revoked_mandates(request.study_id)
+            if not (active := [mandate for mandate in listed if mandate.position < position_limit]):
+                break
+            if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
+                raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
+            request = self._add_mandates(request, unsent)
+        self.store.apply_update(lambda state: state.remove_revocation(request))
+        return receipts
 
-    def _send_revocation(self, mandate: Mandate) -> Receipt | None:
-        header, study_id = (
-            Header(self.client.cluster_id, self.id, mandate.grant.header.key_generation),
-            mandate.grant.study_id,
-        )
-        payload = encode_device_revocation(header, study_id, mandate.position)
-        signed = SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False)
-        try:
-            receipt = send_write(self.client, self._revocations.setdefault(mandate.position, signed))
-        except RejectionError as error:
-            # These mean that the mandate has ended. The next list has the one that superseded it, if any.
-            if error.reason not in ("not_found", "stale_key_generation"):
-                raise
-            return None
-        self._file.update_state(lambda state: state.consent.advance_study(study_id, StudyConsent(receipt.position)))
+    def _add_mandates(self, request: RevocationRequest, mandates: tuple[RevokedMandate, ...]) -> RevocationRequest:
+        extended = replace(request, mandates=request.mandates + mandates)
+
+        def replace_request(state: ConsentState) -> None:
+            if request.nonce in state.requests:
+                state.requests[request.nonce] = extended
+
+        self.store.apply_update(replace_request)
+        return extended
+
+    def _send_revocation(self, nonce: bytes, mandate: RevokedMandate) -> Receipt:
+        header = Header(self.client.cluster_id, self.id, mandate.key_generation, nonce)
+        payload = encode_device_revocation(header, mandate.study, mandate.position)
+        receipt = send_write(self.client, SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False))
+        self.store.apply_update(lambda state: state.record_revocation(mandate.study, receipt.position))
         return receipt
 
     def sync_mandates(self, **limits: float) -> list[Mandate]:
@@ -132,18 +129,29 @@ class LinkedPatient:
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
+        try:
+            self._fetch_mandates(**limits)
+        finally:
+            self.store.save_or_warn()
+        return self.list_mandates()
+
+    def _fetch_mandates(self, **limits: float) -> ConsentState:
+        """Return the ledger's list, and adopt it in memory."""
         verified = ConsentState()
 
-        def replace_mandates(state: LinkedState) -> None:
-            for study_id, known in state.consent.studies.items():
+        def replace_mandates(state: ConsentState) -> None:
+            previous = state.studies
+            state.studies, state.round_ms_by_terms = dict(verified.studies), dict(verified.round_ms_by_terms)
+            state.study_ids |= verified.study_ids
+            for study_id, known in previous.items():
                 # The receipt of a revocation may have overtaken the list.
                 if known.grant is None:
-                    verified.advance_study(study_id, known)
-            state.consent = verified
+                    state.advance_study(study_id, known)
 
         with self._mutex:
             self.sync_time = time.monotonic()
-            known_terms = {terms.compute_hash(): terms for terms in self._file.load_state().consent.round_ms_by_terms}
+            stored_terms = self.store.load_state(skips_errors=True).round_ms_by_terms
+            known_terms = {terms.compute_hash(): terms for terms in stored_terms}
             response = list_device_mandates(self.client, self.id, self.device_key, known_terms, **limits)
             try:
                 listed = response.get("mandates", [])
@@ -152,11 +160,11 @@ class LinkedPatient:
                     self._verify_mandate(item, signers, known_terms, verified)
             except InvalidDataError:
                 verified = ConsentState()
-                if self._file.has_state():
-                    self._file.update_state(replace_mandates)
+                if self.store.load_state(skips_errors=True).studies:
+                    self.store.apply_update(replace_mandates)
                 raise
-            self._file.update_state(replace_mandates)
-        return self.list_mandates()
+            self.store.apply_update(replace_mandates)
+        return verified
 
     def _verify_signers(self, response: JsonObject) -> dict[bytes, bytes]:
         """Return the public key for each valid value of `signer_key`."""
@@ -190,5 +198,7 @@ class LinkedPatient:
         verified.studies[grant.study_id] = StudyConsent(
             get_integer(listed, "position"), get_integer(listed, "index"), signed
         )
+        if name := listed.get("studyName"):
+            verified.study_ids[name] = grant.study_id
         if terms:
             verified.round_ms_by_terms[terms] = get_integer(listed, "roundDurationMs")

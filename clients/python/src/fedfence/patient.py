@@ -1,34 +1,33 @@
 """A patient's grants, revocations and audits."""
 
-import logging
-import threading
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace
 from datetime import datetime, timedelta
 from pathlib import Path
 
-from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_ledger_time
+from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_consent_history, fetch_ledger_time
 from fedfence.client import Client, Study
 from fedfence.codes import encode_recovery_code
-from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload, encode_key_authorization
+from fedfence.consent import ALL_STUDIES, Grant, Revocation, SignedPayload, encode_key_authorization
+from fedfence.consent_state import ConsentState
 from fedfence.enrollment import enroll_identity
 from fedfence.errors import InvalidDataError, RejectionError
-from fedfence.files import FilePath, lock_file
-from fedfence.identity import Identity
+from fedfence.files import FilePath
+from fedfence.identity import Identity, IdentityFile
 from fedfence.keys import PrivateKey
 from fedfence.receipt import Receipt, send_write
+from fedfence.revocations import RevocationRequest
+from fedfence.revoker import FINAL_REASONS, Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile
+from fedfence.state_store import StateStore
 
-# A stuck process that holds the identity file's lock delays a revocation by this much.
-_REVOCATION_LOCK_TIMEOUT_SECONDS = 1.0
 _DEFAULT_LIFETIME_MS = 365 * 24 * 3600 * 1000
 
-_logger = logging.getLogger("fedfence")
 
-
-class Patient:
-    """Acts with the keys in an identity file, which holds all of the patient's state.
+class Patient(Revoker):
+    """Acts with the keys in an identity file. That and the files beside it hold all of the patient's state.
 
     It is safe for concurrent use, also beside other processes that use the same file.
     """
@@ -43,11 +42,8 @@ class Patient:
         self.device_key = self._identity.device_key
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
         self.schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
-        # Revocations that are not in the file yet. They stop training even if the file cannot be written.
-        self._pending_revocations: list[SignedPayload] = []
-        self._mutex = threading.Lock()
-        # The content of the identity file, its verified mandates, and whether it has a pending revocation.
-        self._cache: tuple[bytes | None, list[Mandate], bool] = None, [], False
+        file = IdentityFile(self.path, client, self._identity.patient_key)
+        self.store = StateStore(client, file, self.path, self.id.hex())
 
     @classmethod
     def enroll_identity(
@@ -63,29 +59,8 @@ class Patient:
     def find_study_id(self, study: Study | str | int) -> int:
         """Ask the ledger only about a name that the identity file does not know."""
         if isinstance(study, str):
-            return self._identity.study_ids.get(study) or self.client.get_study(study).id
+            return self.store.load_state(skips_errors=True).study_ids.get(study) or self.client.get_study(study).id
         return study.id if isinstance(study, Study) else study
-
-    def get_mandate(self, study_id: int) -> Mandate | None:
-        """Return the study's mandate, unless the file has a revocation or a later write. It may have expired."""
-        return next((mandate for mandate in self.list_mandates() if mandate.grant.study_id == study_id), None)
-
-    def list_mandates(self) -> list[Mandate]:
-        return list(self._read_consent()[0])
-
-    def has_pending_revocations(self) -> bool:
-        return self._read_consent()[1]
-
-    def _read_consent(self) -> tuple[list[Mandate], bool]:
-        # A waiting Participant polls this. A modification time is too coarse to reveal every revocation.
-        has_unsaved_revocation, content = bool(self._pending_revocations), self.path.read_bytes()
-        cached_content, mandates, is_revoking = self._cache
-        if content != cached_content or has_unsaved_revocation:
-            state = self._load_identity().state
-            mandates, is_revoking = state.list_mandates(), bool(state.list_unacknowledged_revocations())
-            if self.path.read_bytes() == content:
-                self._cache = content, mandates, is_revoking
-        return mandates, is_revoking
 
     def grant_consent(
         self,
@@ -97,50 +72,40 @@ class Patient:
     ) -> Receipt:
         """Grant a mandate for exactly `study.terms`, to this device and to those of `device_keys`.
 
-        By default it keeps the expiry of an active mandate, and otherwise lasts 365 days.
+        By default it keeps the expiry of the patient's active mandate, and otherwise lasts 365 days.
 
-        If a write that is not in the identity file has affected the study, such as a revocation from another device,
-        this raises a RejectionError with the reason "grant_conflict". Only if the patient still consents, repeat the
-        call with the error's `current_position` as `override_position`.
+        If the study has a write that was not in the identity file when the call began, such as a revocation from
+        another device, this raises a RejectionError with the reason "grant_conflict". Only if the patient still
+        consents, repeat the call with the error's `current_position` as `override_position`.
         """
-        # The device's clock may be wrong.
-        now_ms = fetch_ledger_time(self.client, self._identity)
-        if isinstance(expiry, timedelta):
-            expiry_ms = now_ms + int(1000 * expiry.total_seconds())
-        elif isinstance(expiry, datetime):
-            expiry_ms = int(1000 * expiry.timestamp())
-        else:
-            earlier = self.get_mandate(study.id)
-            expiry_ms = (
-                earlier.grant.expiry_ms
-                if earlier and earlier.grant.expiry_ms > now_ms
-                else now_ms + _DEFAULT_LIFETIME_MS
-            )
-        if expiry_ms <= now_ms:
-            raise InvalidDataError(f"expiry is {expiry}, expected a time in the future")
+        decision_state = self.store.load_state()
+        expiry_ms = self._select_expiry(study, expiry, decision_state)
         terms_hash = study.terms.compute_hash() if study.terms else b""
         keys = tuple(dict.fromkeys([self.device_key.public_key, *device_keys]))
 
-        def sign_and_send(minimum_position: int) -> Receipt:
-            with self._update_identity(self.client.timeout_seconds) as identity:
-                position = max(identity.state.get_position(study.id), minimum_position)
-                grant = Grant(identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
-                signed = identity.sign_payload(grant.encode_bytes())
-                identity.state.unacknowledged.append(signed)
-                identity.study_ids[study.name] = study.id
+        def sign_and_send(position: int) -> Receipt:
+            if self.store.load_state().list_revocations(study.id, study.name):
+                raise RejectionError("grant_conflict", "the patient revoked the study after this grant began")
+            grant = Grant(self._identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
+            signed = self._identity.sign_payload(grant.encode_bytes())
+
+            def add_grant(state: ConsentState) -> None:
+                state.add_unacknowledged(signed)
+                state.study_ids[study.name] = study.id
                 if study.terms:
-                    identity.state.round_ms_by_terms[study.terms] = study.round_ms
+                    state.round_ms_by_terms[study.terms] = study.round_ms
+
+            self.store.apply_update(add_grant)
+            self.store.save_changes(self.client.timeout_seconds)
             return self._send_grant(signed)
 
-        # A delayed revocation would end the new mandate.
-        self.resend_revocations(study.id)
+        position = self._send_earlier_revocations(study, decision_state, override_position)
         try:
-            return sign_and_send(0)
+            return sign_and_send(position)
         except RejectionError as error:
             position = error.current_position
-            if error.reason == "grant_conflict" and (
-                position == override_position or self._recover_grant_receipt(study.id, position)
-            ):
+            earlier_grants = decision_state.list_unacknowledged_grants(study.id, position)
+            if position and (position == override_position or self._recover_grant_receipt(earlier_grants, position)):
                 return sign_and_send(position)
             raise
 
@@ -150,20 +115,14 @@ class Patient:
         No version published after the receipt includes the mandate. Earlier versions remain.
         After an UnavailableError, consent may still be in force: call resend_revocations.
         """
-        revocation = Revocation(self._identity.build_header(), self.find_study_id(study))
-        signed = self._identity.sign_payload(revocation.encode_bytes())
-        with self._mutex:
-            self._pending_revocations.append(signed)
-        self._save_revocation(signed, None)
-        return self._send_revocation(signed)
+        request = self._build_request(study)
+        self.store.apply_request(request)
+        if not request.needs_lookup():
+            self._sign_request(request)
+        return self._save_and_send(request)[0]
 
     def revoke_all_consent(self) -> Receipt:
         return self.revoke_consent(ALL_STUDIES)
-
-    def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
-        """Send the revocations that have no receipt, of one study or of all. Every session does this too."""
-        writes = self._load_identity().state.list_unacknowledged_revocations(study_id)
-        return [self._send_revocation(signed) for signed in writes]
 
     def create_recovery_code(self) -> str:
         """Return a new code for the portal or `fedfence patient recover`. Whoever has it can act as the patient."""
@@ -182,59 +141,101 @@ class Patient:
             call_as_patient(self.client, self._identity, "ReceiptService/GetReceipt", {"position": position})["receipt"]
         )
 
-    def _load_identity(self) -> Identity:
-        with self._mutex:
-            identity = Identity.load_file(self.path, self.client)
-            if identity.patient_key.public_key != self._identity.patient_key.public_key:
-                raise InvalidDataError(f"{self.path} now holds the keys of another identity")
-            identity.state.remove_unacknowledged(*self._pending_revocations)
-            identity.state.unacknowledged += self._pending_revocations
-            self._identity = identity
-            return identity
+    def _select_expiry(self, study: Study, expiry: datetime | timedelta | None, decision_state: ConsentState) -> int:
+        if not isinstance(expiry, datetime | timedelta | None):
+            raise InvalidDataError(f"expiry is {expiry!r}, expected a datetime, a timedelta or None")
+        # The device's clock may be wrong.
+        now_ms = fetch_ledger_time(self.client, self._identity)
+        if expiry is None:
+            is_revoking = decision_state.list_revocations(study.id, study.name)
+            mandates = [] if is_revoking else fetch_consent_history(self.client, self._identity).mandates
+            expiries = (item.expiry_ms for item in mandates if item.study_id == study.id and item.state == "active")
+            return next(expiries, now_ms + _DEFAULT_LIFETIME_MS)
+        if isinstance(expiry, timedelta):
+            expiry_ms = now_ms + int(1000 * expiry.total_seconds())
+        else:
+            expiry_ms = int(1000 * expiry.timestamp())
+        if expiry_ms <= now_ms:
+            raise InvalidDataError(f"expiry is {expiry}, expected a time in the future")
+        return expiry_ms
 
-    @contextmanager
-    def _update_identity(self, lock_timeout_seconds: float) -> Iterator[Identity]:
-        with lock_file(self.path, lock_timeout_seconds):
-            identity = self._load_identity()
-            yield identity
-            identity.save_file(self.path)
+    def _send_earlier_revocations(
+        self, study: Study, decision_state: ConsentState, override_position: int | None
+    ) -> int:
+        """Send those that would end the new mandate, and return the position that the grant must name.
+
+        An earlier revocation can commit after a later one, from any device, and the ledger compares only the last
+        position. So the audit must show no other in between.
+        """
+        known_position = decision_state.get_position(study.id)
+        if not (requests := decision_state.list_revocations(study.id, study.name)):
+            return known_position
+        try:
+            # A replica of an earlier release lists no nonces.
+            positions = {receipt.position for request in requests for receipt in self._send_if_pending(request)}
+        finally:
+            self.store.save_or_warn()
+        nonces = {nonce for request in requests for nonce in request.list_nonces()}
+        history = fetch_consent_history(self.client, self._identity).revocations
+        listed = [item for item in history if item.study_id in (study.id, ALL_STUDIES)]
+        positions |= {item.position for item in listed if item.nonce in nonces}
+        others = [item for item in listed if item.position > known_position and item.position not in positions]
+        other = max(others, key=lambda item: item.position, default=None)
+        if other and other.position != override_position and other.kind != "restore":
+            # The ledger reports the conflict.
+            return known_position
+        return max([known_position, *positions])
 
     def _send_grant(self, signed: SignedPayload) -> Receipt:
         try:
             receipt = send_write(self.client, signed)
         except RejectionError:
-            # A rejected grant that remains in the file is harmless, so the rejection matters more.
-            with suppress(OSError), self._update_identity(self.client.timeout_seconds) as identity:
-                identity.state.remove_unacknowledged(signed)
+            self.store.apply_update(lambda state: state.remove_unacknowledged(signed))
+            self.store.save_or_warn()
             raise
-        with self._update_identity(self.client.timeout_seconds) as identity:
-            identity.state.record_receipt(signed, receipt.position, receipt.mandate_index or 0)
+        self.store.apply_update(lambda state: state.record_grant(signed, receipt.position, receipt.mandate_index or 0))
+        self.store.save_changes(self.client.timeout_seconds)
         return receipt
 
-    def _recover_grant_receipt(self, study_id: int, position: int) -> bool:
-        """Return whether the write at `position` is the patient's own grant whose receipt was lost.
+    def _recover_grant_receipt(self, earlier_grants: list[SignedPayload], position: int) -> bool:
+        """Return whether the write at `position` is one of `earlier_grants`, whose receipt was lost.
 
         A grant that names an outdated position cannot commit now, so resending it only retrieves its receipt.
         """
-        for signed in self._load_identity().state.list_unacknowledged_grants(study_id, position):
+        for signed in earlier_grants:
             with suppress(RejectionError):
                 if self._send_grant(signed).position == position:
                     return True
         return False
 
-    def _send_revocation(self, signed: SignedPayload) -> Receipt:
-        receipt = send_write(self.client, signed)
-        self._save_revocation(signed, receipt)
-        return receipt
+    def _sign_request(self, request: RevocationRequest) -> SignedPayload:
+        """Also add the write to the state in memory, because earlier releases read only that from a shared file."""
+        header = replace(self._identity.build_header(), nonce=request.nonce)
+        signed = self._identity.sign_payload(Revocation(header, request.study_id).encode_bytes())
 
-    def _save_revocation(self, signed: SignedPayload, receipt: Receipt | None) -> None:
-        """Save the pending revocations, and `receipt` if set. A storage failure must not prevent a revocation."""
+        def add_write(state: ConsentState) -> None:
+            if request.nonce in state.requests:
+                state.add_unacknowledged(signed)
+
+        self.store.apply_update(add_write)
+        return signed
+
+    def _send_request(self, request: RevocationRequest) -> list[Receipt]:
+        def record_rejection(state: ConsentState) -> None:
+            # Training stays stopped.
+            for mandate in state.list_revoked_mandates(request.study_id):
+                state.drop_mandate(mandate.study, mandate.position)
+            state.remove_revocation(request)
+
+        def record_receipt(state: ConsentState) -> None:
+            state.record_revocation(request.study_id, receipt.position)
+            state.remove_revocation(request)
+
         try:
-            with self._update_identity(_REVOCATION_LOCK_TIMEOUT_SECONDS) as identity:
-                if receipt is not None:
-                    identity.state.record_receipt(signed, receipt.position, 0)
-        except (OSError, InvalidDataError) as error:
-            _logger.warning("identity file was not updated: %s", error)
-            return
-        with self._mutex, suppress(ValueError):
-            self._pending_revocations.remove(signed)
+            receipt = send_write(self.client, self._sign_request(request))
+        except RejectionError as error:
+            if error.reason in FINAL_REASONS:
+                self.store.apply_update(record_rejection)
+            raise
+        self.store.apply_update(record_receipt)
+        return [receipt]

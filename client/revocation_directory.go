@@ -1,0 +1,88 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const revocationFormatVersion = 1
+
+// revocationDirectory is PATH.revocations. It has one file for each RevocationRequest, so that storing one needs no lock.
+type revocationDirectory struct {
+	path string
+	// owner is the patient ID, or the pairing code of a linked device.
+	owner   string
+	cluster *protocol.Cluster
+}
+
+type revocationFile struct {
+	FormatVersion int    `json:"format_version"`
+	Owner         string `json:"owner"`
+	RevocationRequest
+}
+
+// listRequests returns the readable requests, also with an error.
+func (d *revocationDirectory) listRequests() (requests []RevocationRequest, err error) {
+	entries, err := os.ReadDir(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if isRequest, _ := filepath.Match("[0-9a-f]*.json", entry.Name()); !isRequest || !entry.Type().IsRegular() {
+			continue
+		}
+		var content revocationFile
+		switch readErr := jsonfile.ReadValue(filepath.Join(d.path, entry.Name()), revocationFormatVersion, &content); {
+		case errors.Is(readErr, fs.ErrNotExist):
+			// Another process has recorded the ledger's answer.
+		case readErr != nil:
+			err = errors.Join(err, readErr)
+		case content.Owner == d.owner && (content.Cluster == d.cluster.ID || slices.Contains(d.cluster.PreviousIDs, content.Cluster)):
+			requests = append(requests, content.RevocationRequest)
+		}
+	}
+	return requests, err
+}
+
+func (d *revocationDirectory) getPath(request RevocationRequest) string {
+	return filepath.Join(d.path, request.Nonce.String()+".json")
+}
+
+func (d *revocationDirectory) writeRequest(request RevocationRequest) error {
+	if err := durable.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return jsonfile.WriteValue(d.getPath(request), revocationFile{revocationFormatVersion, d.owner, request}, 0o600)
+}
+
+// writeChangedRequests writes those of current that are not in stored, or have more mandates.
+func (d *revocationDirectory) writeChangedRequests(stored, current []RevocationRequest) (err error) {
+	for _, request := range current {
+		if index := findRequest(stored, request.Nonce); index < 0 || len(request.Mandates) > len(stored[index].Mandates) {
+			err = errors.Join(err, d.writeRequest(request))
+		}
+	}
+	return err
+}
+
+// removeFinishedRequests removes those of stored that are not in current. A replaced
+// request has fewer ReplacedNonces than its replacement, and must not outlast it.
+func (d *revocationDirectory) removeFinishedRequests(stored, current []RevocationRequest) error {
+	slices.SortFunc(stored, func(a, b RevocationRequest) int { return len(a.ReplacedNonces) - len(b.ReplacedNonces) })
+	for _, request := range stored {
+		if findRequest(current, request.Nonce) >= 0 {
+			continue
+		}
+		if err := os.Remove(d.getPath(request)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+"""What a Patient and a LinkedPatient share: their stored mandates, and the course of a revocation."""
+
+from abc import ABC, abstractmethod
+from dataclasses import replace
+
+from fedfence.client import Client, Study
+from fedfence.consent import ALL_STUDIES, Mandate
+from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, check_range
+from fedfence.receipt import Receipt
+from fedfence.revocations import RevocationRequest
+from fedfence.state_store import StateStore
+
+# The ledger's final answers to a revocation. Any other reason is that of a server or proxy, and may end.
+FINAL_REASONS = ("invalid_argument", "bad_signature", "stale_key_generation", "not_found")
+
+
+class Revoker(ABC):
+    client: Client
+    store: StateStore
+
+    def get_mandate(self, study_id: int) -> Mandate | None:
+        """Return the study's stored mandate, unless a revocation or a later write is known. It may have expired."""
+        return next((mandate for mandate in self.list_mandates() if mandate.grant.study_id == study_id), None)
+
+    def list_mandates(self) -> list[Mandate]:
+        return self.store.list_mandates()
+
+    def has_pending_revocations(self) -> bool:
+        return bool(self.store.load_state().list_revocations())
+
+    def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
+        """Send the pending revocations, of one study or of all. Every session does this too.
+
+        The exception for a rejected one is raised once, after the others are sent.
+        """
+        state, receipts, errors = self.store.load_state(skips_errors=True), [], []
+        try:
+            for request in state.list_revocations(study_id):
+                try:
+                    receipts += self._send_if_pending(request)
+                except UnavailableError:
+                    raise
+                except FedfenceError as error:
+                    errors.append(error)
+        finally:
+            self.store.save_or_warn()
+        if errors:
+            raise errors[0]
+        # An unreadable file may hold another.
+        self.store.load_state()
+        return receipts
+
+    @abstractmethod
+    def _send_request(self, request: RevocationRequest) -> list[Receipt]:
+        """Record the ledger's answers in memory. `request` needs no lookup."""
+
+    def _send_if_pending(self, request: RevocationRequest) -> list[Receipt]:
+        pending = self.store.load_state(skips_errors=True).list_revocations()
+        is_pending = any(other.nonce == request.nonce for other in pending)
+        return self._send_request(self._look_up_study(request)) if is_pending else []
+
+    def _build_request(self, study: Study | str | int) -> RevocationRequest:
+        state = self.store.load_state(skips_errors=True)
+        if isinstance(study, Study):
+            study_id, name = study.id, study.name
+        elif isinstance(study, str):
+            if not study:
+                raise InvalidDataError("study is empty, expected a name")
+            study_id, name = state.study_ids.get(study, 0), study
+        else:
+            check_range("study_id", study, ALL_STUDIES, 2**32 - 1)
+            study_id, name = study, state.find_study_name(study)
+        request = RevocationRequest(self.client.cluster_id, study_id, name)
+        covered = filter(request.covers_request, state.list_revocations())
+        return replace(request, replaced_nonces=tuple(nonce for earlier in covered for nonce in earlier.list_nonces()))
+
+    def _save_and_send(self, request: RevocationRequest) -> list[Receipt]:
+        self.store.save_before_sending()
+        try:
+            return self._send_request(self._look_up_study(request))
+        finally:
+            self.store.save_or_warn()
+
+    def _look_up_study(self, request: RevocationRequest) -> RevocationRequest:
+        if not request.needs_lookup():
+            return request
+        try:
+            return replace(request, study_id=self.client.get_study(request.study_name).id)
+        except RejectionError as error:
+            if error.reason in FINAL_REASONS:
+                self.store.apply_update(lambda state: state.remove_revocation(request))
+            raise
