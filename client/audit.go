@@ -49,12 +49,13 @@ func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfenc
 
 // fetchConsentHistory returns an audit with all grants and revocations, which may lack contributions.
 func (p *Patient) fetchConsentHistory(ctx context.Context, options []CallOption) (*fedfencev1.GetAuditResponse, error) {
-	const maxEventCountPerPage = 1000
-	page, err := p.GetAuditPage(ctx, 1, nil, options...)
-	if len(page.GetMandates())+len(page.GetRevocations()) < maxEventCountPerPage {
-		return page, err
-	}
-	return p.GetAudit(ctx, options...)
+	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
+		return sendAuditRequest(p, func(signed *fedfencev1.SignedPayload) (*fedfencev1.GetAuditResponse, error) {
+			return p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
+				Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageToken: pageToken, OmitsContributions: true,
+			})
+		})
+	})
 }
 
 // GetPatientAudit returns any patient's audit, merged from all pages.
@@ -63,6 +64,15 @@ func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, opt
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
 		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
 			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken,
+		})
+	})
+}
+
+// GetConsentHistory is GetPatientAudit without the contributions and their totals. It needs no bucket.
+func (c *Client) GetConsentHistory(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
+	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
+		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
+			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken, OmitsContributions: true,
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -104,6 +105,8 @@ type call struct {
 	pinned            bool
 	maxAttempts       int
 	observer          func(Attempt)
+	// checkAttempt, if set, runs before each attempt, except those of a consent write. Its error ends the call.
+	checkAttempt func(context.Context) error
 }
 
 // orderServers returns the servers in the order of the call's attempts. The order is random

@@ -48,21 +48,20 @@ func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption)
 	return l.Patient.ListMandates(), storageErr
 }
 
-// fetchMandates returns the ledger's list, and adopts it in memory.
-func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption) (verified PatientState, err error) {
+// fetchMandates adopts the ledger's list in memory. It returns the response also if that fails verification.
+func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	select {
 	case l.syncSlot <- struct{}{}:
 		defer func() { <-l.syncSlot }()
 	case <-ctx.Done():
-		return verified, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
+		return nil, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
 	}
 	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
 	if err != nil {
-		return verified, err
+		return nil, err
 	}
 	// A response that fails verification leaves the device without mandates.
-	verified, err = l.verifyMandates(response)
-	listed := verified.clone()
+	listed, err := l.verifyMandates(response)
 	l.Patient.applyUpdate(func(state *PatientState) {
 		previous := state.Studies
 		state.Studies, state.Terms = slices.Clone(listed.Studies), slices.Clone(listed.Terms)
@@ -76,7 +75,7 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 			state.storeStudyName(study, name)
 		}
 	})
-	return verified, err
+	return response, err
 }
 
 // RevokeMandates ends the mandates that name the device, for one study or for protocol.AllStudies, and returns their
@@ -101,6 +100,7 @@ func (l *LinkedPatient) RevokeMandatesByName(ctx context.Context, nameOrID strin
 }
 
 func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationRequest, options []CallOption) ([]*fedfencev1.Receipt, error) {
+	defer l.Patient.trackRevocationCall()()
 	request := l.Patient.addRevocation(target)
 	l.Patient.saveBeforeSending()
 	receipts, err := l.sendRevocations(ctx, request, options)
@@ -131,11 +131,17 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 				rejectionErr = cmp.Or(rejectionErr, err)
 			}
 		}
-		verified, err := l.fetchMandates(ctx, options)
-		if err != nil {
+		// A revocation needs no trust in the list, so an outdated pairing does not prevent it.
+		response, err := l.fetchMandates(ctx, options)
+		if response == nil {
 			return receipts, err
 		}
-		active := slices.DeleteFunc(verified.listRevokedMandates(request.Study), func(mandate RevokedMandate) bool { return mandate.Position > positionLimit })
+		var active []RevokedMandate
+		for _, listed := range response.GetMandates() {
+			if listed.GetPosition() < positionLimit {
+				active = appendRevokedMandate(active, request.Study, listed.GetGrant(), listed.GetPosition())
+			}
+		}
 		if len(active) == 0 {
 			l.Patient.applyUpdate(func(state *PatientState) { state.removeRevocation(nonce) })
 			return receipts, nil
@@ -171,9 +177,15 @@ func (l *LinkedPatient) sendRevocation(ctx context.Context, nonce protocol.ID, m
 // listRevokedMandates returns the known mandates of one study, or of protocol.AllStudies, also if their revocation is pending.
 func (s PatientState) listRevokedMandates(study uint32) (mandates []RevokedMandate) {
 	for _, known := range s.Studies {
-		if grant, ok := parseStoredWrite(known.Grant).(*protocol.Grant); ok && (study == known.Study || study == protocol.AllStudies) {
-			mandates = append(mandates, RevokedMandate{known.Study, known.Position, grant.KeyGeneration})
-		}
+		mandates = appendRevokedMandate(mandates, study, known.Grant, known.Position)
+	}
+	return mandates
+}
+
+// appendRevokedMandate appends write if it is a grant that a revocation of study ends.
+func appendRevokedMandate(mandates []RevokedMandate, study uint32, write *fedfencev1.SignedPayload, position uint64) []RevokedMandate {
+	if grant, ok := parseStoredWrite(write).(*protocol.Grant); ok && (study == grant.Study || study == protocol.AllStudies) {
+		return append(mandates, RevokedMandate{grant.Study, position, grant.KeyGeneration})
 	}
 	return mandates
 }

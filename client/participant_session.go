@@ -109,6 +109,9 @@ func (s *participantSession[F]) openSession() {
 	} else {
 		s.schedule.ScheduleMandateRead(now.Add(MandateReadInterval))
 	}
+	if mandates, isLinked := s.Patient.store.(mandatesStore); isLinked && state.GrantPosition > 0 && !mandates.hasState() {
+		s.schedule.ScheduleMandateRead(now)
+	}
 	config := SessionConfig{Schedule: &s.schedule, Handler: s, LinkingReadInterval: s.LinkingReadInterval}
 	switch {
 	case s.mode == untilDeadline:
@@ -132,9 +135,9 @@ func (s *participantSession[F]) runLoop() error {
 			return err
 		}
 		now := time.Now()
-		// A revocation that begins during the session is sent by its caller first.
-		if !state.IsRevocationPending(protocol.AllStudies) {
-			revocationTime = now.Add(localRetryInterval)
+		// A revocation of this process is sent by its caller first.
+		if !state.IsRevocationPending(protocol.AllStudies) || s.Patient.revocationCallCount.Load() > 0 {
+			revocationTime = now
 		} else if !now.Before(revocationTime) && s.startRevocations() {
 			revocationTime, isIdle = now.Add(localRetryInterval), false
 		}

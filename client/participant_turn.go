@@ -100,7 +100,8 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	if err := t.Device.SignUpload(upload); err != nil {
 		return err
 	}
-	err = selection.Upload(ctx, upload, append(slices.Clip(t.CallOptions), collectAttempts(&outcome.UploadAttempts))...)
+	checkAttempts := func(c *call) { c.checkAttempt = t.checkCancellation }
+	err = selection.Upload(ctx, upload, append(slices.Clip(t.CallOptions), checkAttempts, collectAttempts(&outcome.UploadAttempts))...)
 	outcome.Upload, outcome.Uploaded = upload, err == nil
 	if err == nil && trainingErr != nil {
 		err = fmt.Errorf("uploaded zeros: %w", trainingErr)

@@ -25,7 +25,8 @@ type Patient struct {
 	// linked is set if the patient's key is elsewhere.
 	linked *LinkedPatient
 	// clockOffsetMs is ledger time minus local time, as of the last expired audit request.
-	clockOffsetMs atomic.Int64
+	clockOffsetMs       atomic.Int64
+	revocationCallCount atomic.Int32
 
 	mutex    sync.Mutex
 	state    PatientState

@@ -47,6 +47,7 @@ func (p *Patient) revokeStudy(ctx context.Context, target RevocationRequest, opt
 	if p.linked != nil {
 		return nil, errKeyAbsent
 	}
+	defer p.trackRevocationCall()()
 	request := p.addRevocation(target)
 	if !request.needsLookup() {
 		_, _ = p.signRequest(request) // sendRevocation reports the error.
@@ -83,6 +84,17 @@ func (p *Patient) ResendRevocations(ctx context.Context, options ...CallOption) 
 		err = errors.Join(err, sendErr)
 	}
 	return errors.Join(err, p.saveState(revocationStorageTimeout))
+}
+
+// trackRevocationCall keeps sessions from sending revocations until end is called.
+func (p *Patient) trackRevocationCall() (end func()) {
+	p.revocationCallCount.Add(1)
+	return func() {
+		p.revocationCallCount.Add(-1)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.announceChangeLocked()
+	}
 }
 
 // addRevocation makes a request for the Study or the StudyName of target pending in memory.
@@ -125,8 +137,11 @@ func (p *Patient) saveBeforeSending() {
 	if !p.isDurable() {
 		return
 	}
-	saved := make(chan error, 1)
-	go func() { saved <- p.saveState(briefLockTimeout) }()
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		_ = p.saveState(briefLockTimeout)
+	}()
 	select {
 	case <-saved:
 	case <-time.After(revocationStorageTimeout):

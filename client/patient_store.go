@@ -30,14 +30,13 @@ type PatientStore interface {
 // who is linked, or already has a PatientStore, keeps pending revocations in PATH.revocations. Call it before any other method.
 func (p *Patient) PersistAt(path string) {
 	p.statePath, p.statePathErr = jsonfile.ResolvePath(path), nil
-	owner := p.id.String()
-	if p.linked != nil {
-		owner = p.linked.pairing.FormatCode()
-		p.store = mandatesStore{p.statePath + ".mandates", fmt.Sprintf("%s/%s", p.client.cluster.ID, owner)}
+	if l := p.linked; l != nil {
+		p.store = mandatesStore{p.statePath + ".mandates", fmt.Sprintf("%s/%s/%s", p.client.cluster.ID, l.pairing.FormatCode(), l.deviceKey.PublicKey().Fingerprint())}
 	}
 	if p.store != nil {
-		p.revocations = &revocationDirectory{p.statePath + ".revocations", owner, p.client.cluster}
+		p.revocations = &revocationDirectory{p.statePath + revocationsSuffix, p.id, p.client.cluster}
 	}
+	p.restoreServers()
 }
 
 // PersistStateWith keeps the patient's mandates and pending writes in store, or only in memory if it is nil.
@@ -75,22 +74,38 @@ func (p *Patient) isDurable() bool {
 
 type mandatesFile struct {
 	FormatVersion int `json:"format_version"`
-	// Patients has keys of the form CLUSTER_ID/PAIRING_CODE, because a restore or a new pairing ends all mandates.
+	// Patients has keys of the form CLUSTER_ID/PAIRING_CODE/DEVICE_KEY_FINGERPRINT, because a change of any ends all mandates.
 	Patients map[string]PatientState `json:"patients,omitempty"`
 }
 
-// mandatesStore is the PatientStore of a linked device.
+// mandatesStore is the PatientStore of a linked device. The ledger has its content, so a damaged file is discarded.
 type mandatesStore struct{ path, key string }
 
-func (s mandatesStore) LoadState() (PatientState, error) {
+func (s mandatesStore) readPatients() (patients map[string]PatientState, isDamaged bool, err error) {
 	var content mandatesFile
-	if err := jsonfile.ReadValue(s.path, mandatesFormatVersion, &content); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return PatientState{}, err
+	if err = jsonfile.ReadValue(s.path, mandatesFormatVersion, &content); err == nil || errors.Is(err, fs.ErrNotExist) {
+		return content.Patients, false, nil
+	} else if errors.As(err, new(*fs.PathError)) {
+		return nil, false, err
 	}
-	return content.Patients[s.key], nil
+	return nil, true, nil
+}
+
+func (s mandatesStore) hasState() bool {
+	patients, _, _ := s.readPatients()
+	_, isFound := patients[s.key]
+	return isFound
+}
+
+func (s mandatesStore) LoadState() (PatientState, error) {
+	patients, _, err := s.readPatients()
+	return patients[s.key], err
 }
 
 func (s mandatesStore) UpdateState(lockTimeout time.Duration, update func(*PatientState)) error {
+	if _, isDamaged, _ := s.readPatients(); isDamaged {
+		_ = os.Remove(s.path) // If the file remains, the update fails.
+	}
 	content := mandatesFile{mandatesFormatVersion, map[string]PatientState{}}
 	return jsonfile.UpdateValueWithTimeout(lockTimeout, s.path, mandatesFormatVersion, &content, func() error {
 		state := content.Patients[s.key]

@@ -28,7 +28,7 @@ func (p *Patient) CreateRecoveryCode(ctx context.Context, options ...CallOption)
 // grants name the current positions, and changes nothing in the ledger. Existing mandates stay with their devices.
 func (c *Client) RecoverPatient(ctx context.Context, code protocol.RecoveryCode, options ...CallOption) (*Patient, error) {
 	p := &Patient{client: c, id: code.Patient, key: code.Key, keyGeneration: code.KeyGeneration, usesAuthorizedKey: true, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
-	audit, err := p.GetAudit(ctx, options...)
+	audit, err := p.fetchConsentHistory(ctx, options)
 	if err != nil {
 		return nil, err
 	}

@@ -72,6 +72,11 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 		return r.runOverlappingAttempts(ctx)
 	}
 	for ctx.Err() == nil {
+		if r.checkAttempt != nil {
+			if err := r.checkAttempt(ctx); err != nil {
+				return err
+			}
+		}
 		r.attemptCount++
 		result := r.runAttempt(ctx, r.selectNextServer(), r.attemptCount, r.computeLimits())
 		r.recordResult(ctx, result)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,20 +13,33 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const revocationFormatVersion = 1
+const (
+	revocationFormatVersion = 1
+	revocationsSuffix       = ".revocations"
+)
 
 // revocationDirectory is PATH.revocations. It has one file for each RevocationRequest, so that storing one needs no lock.
 type revocationDirectory struct {
-	path string
-	// owner is the patient ID, or the pairing code of a linked device.
-	owner   string
+	path    string
+	patient protocol.PatientID
+	// Without cluster, the requests of any cluster are listed.
 	cluster *protocol.Cluster
 }
 
 type revocationFile struct {
-	FormatVersion int    `json:"format_version"`
-	Owner         string `json:"owner"`
+	FormatVersion int                `json:"format_version"`
+	Patient       protocol.PatientID `json:"patient_id"`
 	RevocationRequest
+}
+
+// CheckUnlinking returns an error if the device whose state is at path must stay linked to patient, to send a pending revocation.
+func CheckUnlinking(path string, patient protocol.PatientID) error {
+	directory := revocationDirectory{path: jsonfile.ResolvePath(path) + revocationsSuffix, patient: patient}
+	requests, err := directory.listRequests()
+	if len(requests) > 0 {
+		return fmt.Errorf("the previous patient has a pending revocation in %s: run a session first", directory.path)
+	}
+	return err
 }
 
 // listRequests returns the readable requests, also with an error.
@@ -44,7 +58,7 @@ func (d *revocationDirectory) listRequests() (requests []RevocationRequest, err 
 			// Another process has recorded the ledger's answer.
 		case readErr != nil:
 			err = errors.Join(err, readErr)
-		case content.Owner == d.owner && (content.Cluster == d.cluster.ID || slices.Contains(d.cluster.PreviousIDs, content.Cluster)):
+		case content.Patient == d.patient && (d.cluster == nil || content.Cluster == d.cluster.ID || slices.Contains(d.cluster.PreviousIDs, content.Cluster)):
 			requests = append(requests, content.RevocationRequest)
 		}
 	}
@@ -59,7 +73,7 @@ func (d *revocationDirectory) writeRequest(request RevocationRequest) error {
 	if err := durable.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	return jsonfile.WriteValue(d.getPath(request), revocationFile{revocationFormatVersion, d.owner, request}, 0o600)
+	return jsonfile.WriteValue(d.getPath(request), revocationFile{revocationFormatVersion, d.patient, request}, 0o600)
 }
 
 // writeChangedRequests writes those of current that are not in stored, or have more mandates.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -18,6 +19,8 @@ import (
 
 // maxDiscoveryDelay spreads the ledger calls of devices that reach no aggregator.
 const maxDiscoveryDelay = 6 * time.Hour
+
+const sourcePrefix = "source "
 
 // serverGroup holds the servers of one API. It is never modified.
 type serverGroup struct {
@@ -40,7 +43,7 @@ func (g serverGroup) findServer(name string, offset int) *server {
 }
 
 // replaceServers returns the group of listed. Servers that remain keep their connections and queues.
-func (g serverGroup) replaceServers(listed, clusterFile []protocol.Server, newServer func(protocol.Server) *server) (next serverGroup) {
+func (g serverGroup) replaceServers(listed, fallbacks []protocol.Server, newServer func(protocol.Server) *server) (next serverGroup) {
 	previous := g.listAll()
 	takeServer := func(entry protocol.Server) *server {
 		index := slices.IndexFunc(previous, func(s *server) bool { return s.Server == entry })
@@ -58,7 +61,7 @@ func (g serverGroup) replaceServers(listed, clusterFile []protocol.Server, newSe
 			next.listed = append(next.listed, takeServer(entry))
 		}
 	}
-	for _, entry := range clusterFile {
+	for _, entry := range fallbacks {
 		if !slices.Contains(listed, entry) {
 			next.fallbacks = append(next.fallbacks, takeServer(entry))
 		}
@@ -93,9 +96,11 @@ type serverDirectory struct {
 	isLearned atomic.Bool
 	// isOutageNew is set by each response of an aggregator, and cleared by isDiscoveryDue.
 	isOutageNew atomic.Bool
-	// mutex serializes changes of current, and guards discoveryTime.
+	// mutex serializes changes of current, and guards the next two fields.
 	mutex         sync.Mutex
 	discoveryTime time.Time
+	// supersededList was stored with another cluster file. It adds fallbacks until the Client learns a list.
+	supersededList string
 }
 
 // loadServers starts from the cached list. Without a valid one, it starts from the cluster file.
@@ -104,24 +109,57 @@ func (d *serverDirectory) loadServers() {
 	cached, _ := os.ReadFile(d.cachePath)
 	list := d.cluster.ListServers()
 	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), revokedNodes{names: d.cluster.RevokedNodes})
-	d.restoreServers(string(cached))
+	if d.restoreServers(string(cached)); d.isLearned.Load() && !strings.HasPrefix(string(cached), sourcePrefix) {
+		d.writeCache()
+	}
+}
+
+// formatSource returns the first entry of a stored list, which identifies the cluster file. Earlier releases wrote none.
+func (d *serverDirectory) formatSource() string {
+	return fmt.Sprintf("%s%s %s,", sourcePrefix, d.cluster.ID, protocol.ComputeServerListTag(d.cluster.ListServers().EncodeHeader()))
 }
 
 // restoreServers adopts a result of encodeServers, if it is valid and the Client has only the cluster file's list.
+// A call may end before it has tried every server, so those of a new cluster file come first.
 func (d *serverDirectory) restoreServers(encoded string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if list, err := protocol.ParseServerList(encoded); err == nil && !d.isLearned.Swap(true) {
-		d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), d.current.Load().revoked.addRevocations(d.cluster, list.Revocations))
+	list, err := protocol.ParseServerList(encoded)
+	if err != nil {
+		return
 	}
+	current := d.current.Load()
+	revoked := current.revoked.addRevocations(d.cluster, list.Revocations)
+	switch {
+	case d.isLearned.Load():
+	case strings.HasPrefix(encoded, sourcePrefix) && !strings.HasPrefix(encoded, d.formatSource()):
+		d.supersededList = encoded
+	default:
+		d.isLearned.Store(true)
+		d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), revoked)
+		return
+	}
+	d.adoptList(current.list, current.tag, revoked)
 }
 
-// encodeServers returns "" for the cluster file's list, so that a newer cluster file takes effect.
+// encodeServers returns "" for the cluster file's list.
 func (d *serverDirectory) encodeServers() string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if !d.isLearned.Load() {
-		return ""
+		return d.supersededList
 	}
-	return strings.Join(d.current.Load().list.EncodeEntries(), ",")
+	return d.encodeLearnedList()
+}
+
+func (d *serverDirectory) encodeLearnedList() string {
+	return d.formatSource() + strings.Join(d.current.Load().list.EncodeEntries(), ",")
+}
+
+func (d *serverDirectory) writeCache() {
+	if err := durable.WriteFile(d.cachePath, []byte(d.encodeLearnedList()), 0o600); err != nil {
+		slog.Warn("the server list was not cached", "error", err)
+	}
 }
 
 func (d *serverDirectory) adoptList(list protocol.ServerList, tag string, revoked revokedNodes) {
@@ -141,10 +179,12 @@ func (d *serverDirectory) adoptList(list protocol.ServerList, tag string, revoke
 	if len(clusterFile.Aggregators) == 0 {
 		clusterFile.Aggregators = d.cluster.Aggregators
 	}
+	superseded, _ := protocol.ParseServerList(d.supersededList)
+	superseded = superseded.OmitServers(revoked.names...)
 	d.current.Store(&serverSet{
 		list: list, tag: tag, revoked: revoked,
-		ledgers:     previous.ledgers.replaceServers(list.Ledgers, voters, d.newLedger),
-		aggregators: previous.aggregators.replaceServers(list.Aggregators, clusterFile.Aggregators, d.newAggregator),
+		ledgers:     previous.ledgers.replaceServers(list.Ledgers, slices.Concat(voters, superseded.Ledgers), d.newLedger),
+		aggregators: previous.aggregators.replaceServers(list.Aggregators, slices.Concat(clusterFile.Aggregators, superseded.Aggregators), d.newAggregator),
 	})
 }
 
@@ -169,12 +209,10 @@ func (d *serverDirectory) learnServers(sender *server, encoded string) {
 		}
 		list, tag = current.list, current.tag
 	}
+	d.supersededList = ""
 	d.adoptList(list, tag, revoked)
-	if d.isLearned.Store(true); d.cachePath == "" {
-		return
-	}
-	if err := durable.WriteFile(d.cachePath, []byte(d.encodeServers()), 0o600); err != nil {
-		slog.Warn("the server list was not cached", "error", err)
+	if d.isLearned.Store(true); d.cachePath != "" {
+		d.writeCache()
 	}
 }
 

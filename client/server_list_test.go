@@ -32,6 +32,19 @@ func TestListWithoutItsSenderIsIgnoredAndRequestedAgain(t *testing.T) {
 	require.Same(t, initial.ledgers.listed[0], directory.current.Load().ledgers.listed[0])
 }
 
+func TestNewClusterFilePrecedesTheStoredList(t *testing.T) {
+	const shipped, moved = "ledger ledger-0 a:1", "ledger ledger-0 c:1"
+	directory := newTestDirectory(t, shipped)
+	directory.restoreServers("ledger ledger-0 b:1")
+	for clusterFile, expected := range map[string][]string{shipped: {"b:1", "a:1"}, moved: {"c:1", "b:1"}} {
+		restarted := newTestDirectory(t, clusterFile)
+		restarted.restoreServers(directory.encodeServers())
+		ledgers := restarted.current.Load().ledgers
+		require.Equal(t, expected, []string{ledgers.listed[0].Address, ledgers.fallbacks[0].Address})
+		require.Equal(t, directory.encodeServers(), restarted.encodeServers())
+	}
+}
+
 func TestCallTriesTwoGatewaysAndThenTheVoters(t *testing.T) {
 	directory := newTestDirectory(t, "ledger ledger-0 a:1,ledger removed b:1")
 	directory.learnServers(directory.current.Load().ledgers.listed[0], "ledger gateway-0 c:1,ledger gateway-1 d:1,ledger gateway-2 e:1,ledger ledger-0 a:1")

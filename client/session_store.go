@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -82,6 +83,14 @@ func ResetSessionState(path string) error {
 		return err
 	}
 	return nil
+}
+
+// restoreServers lets a revocation that precedes any session use the stored server list and revoked nodes.
+func (p *Patient) restoreServers() {
+	var content sessionFile
+	if jsonfile.ReadValue(p.statePath+sessionSuffix, sessionFormatVersion, &content) == nil && strings.HasPrefix(content.Owner, p.client.cluster.ID.String()) {
+		p.client.directory.restoreServers(content.Servers)
+	}
 }
 
 // sessionStore is one Participant's view of a sessionFile. It stores nothing if the patient has no statePath.

@@ -73,6 +73,11 @@ func (f *File) LinkDevice(pairing protocol.Pairing) error {
 	if err != nil {
 		return err
 	}
+	if previous := device.Pairing; previous != nil && previous.Patient != pairing.Patient {
+		if err := client.CheckUnlinking(f.path, previous.Patient); err != nil {
+			return err
+		}
+	}
 	device.Pairing = &pairing
 	return errors.Join(client.ResetSessionState(f.path), f.writeDevice(device))
 }

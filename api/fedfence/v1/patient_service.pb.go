@@ -519,6 +519,8 @@ type GetAuditRequest struct {
 	// Setting this asks for compact terms. They lack the description, which repeats the
 	// document. If it is positive, those approved at or before it also lack the document.
 	KnownTermsPosition *uint64 `protobuf:"varint,5,opt,name=known_terms_position,json=knownTermsPosition,proto3,oneof" json:"known_terms_position,omitempty"`
+	// Omits the contributions and the mandates' totals, and so needs neither manifests nor the bucket.
+	OmitsContributions bool `protobuf:"varint,6,opt,name=omits_contributions,json=omitsContributions,proto3" json:"omits_contributions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -597,6 +599,13 @@ func (x *GetAuditRequest) GetKnownTermsPosition() uint64 {
 		return *x.KnownTermsPosition
 	}
 	return 0
+}
+
+func (x *GetAuditRequest) GetOmitsContributions() bool {
+	if x != nil {
+		return x.OmitsContributions
+	}
+	return false
 }
 
 type isGetAuditRequest_Subject interface {
@@ -1349,7 +1358,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11WriteBatchRequest\x122\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x06writes\"K\n" +
 	"\x12WriteBatchResponse\x125\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\x8e\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\xbf\x02\n" +
 	"\x0fGetAuditRequest\x12C\n" +
 	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rsignedRequest\x12\x1f\n" +
 	"\n" +
@@ -1357,7 +1366,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\fR\tpageToken\x125\n" +
-	"\x14known_terms_position\x18\x05 \x01(\x04H\x01R\x12knownTermsPosition\x88\x01\x01B\t\n" +
+	"\x14known_terms_position\x18\x05 \x01(\x04H\x01R\x12knownTermsPosition\x88\x01\x01\x12/\n" +
+	"\x13omits_contributions\x18\x06 \x01(\bR\x12omitsContributionsB\t\n" +
 	"\asubjectB\x17\n" +
 	"\x15_known_terms_position\"\xd2\x02\n" +
 	"\n" +

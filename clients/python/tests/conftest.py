@@ -46,7 +46,9 @@ def reserve_address(reservations):
     while True:
         address = "127.0.0.1", random.randrange(10_100, 16_000)
         with suppress(OSError), socket.socket() as probe:
-            reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(address)
+            reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            reservation.bind(address)
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
             probe.bind(address)
             return "{}:{}".format(*address)
 

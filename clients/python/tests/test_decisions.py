@@ -37,6 +37,8 @@ def clusters(cluster, tmp_path_factory):
         ledger, *aggregator = (reserve_address(stack) for _ in range(3))
         flags = ["--ledger-address", ledger, "--aggregator-address", ",".join(aggregator)]
         subprocess.check_call([cluster.binary, "restore", backup, "--cluster", restored.cluster_file.parent, *flags])
+        # The original cluster still has that address.
+        (restored.cluster_file.parent / "portal-address").unlink()
         stack.enter_context(contextmanager(run_cluster)(restored, 1))
         create_studies(original, "alpha", "beta")
         create_studies(restored, "beta", "alpha")

@@ -11,6 +11,7 @@ import pytest
 
 from fedfence import (
     Client,
+    FedfenceError,
     InvalidDataError,
     LinkedPatient,
     Patient,
@@ -265,6 +266,25 @@ def test_recovered_patient_grants_and_linked_device_revokes(cluster, study, pati
     assert [receipt.ended_count for receipt in linked.revoke_mandates(study)] == [1]
     cluster.run_command("patient", "revoke", recovered_path, "--all")
     assert [revocation.kind for revocation in recovered.get_audit().revocations] == ["device", "patient"]
+
+
+def test_linked_device_revokes_despite_a_new_key_a_new_pairing_and_a_damaged_file(cluster, study, patient, tmp_path):
+    path = tmp_path / "device.json"
+    code = "01" + patient.id.hex() + compute_fingerprint(patient._identity.patient_key.public_key).hex()
+    for _ in range(2):
+        path.unlink(missing_ok=True)
+        patient.grant_consent(study, device_keys=[bytes.fromhex(prepare_device_file(path, pairing_code=code)[:-6])])
+        linked = LinkedPatient(cluster.build_client(), path)
+        assert linked.list_mandates() == patient.list_mandates()
+    path.with_suffix(".json.mandates").write_text("")
+    with expect_lost_message(linked.client, is_delivered=False):
+        LinkedPatient(linked.client, path).revoke_mandates()
+    with pytest.raises(FedfenceError, match="pending revocation"):
+        prepare_device_file(path, pairing_code="01" + bytes(32).hex())
+    prepare_device_file(path, pairing_code=code[:-32] + bytes(16).hex())
+    with expect_lost_message(linked.client, is_delivered=False):
+        (linked := LinkedPatient(linked.client, path)).resend_revocations()
+    assert [receipt.ended_count for receipt in linked.resend_revocations()] == [1]
 
 
 def test_expiry_counts_from_ledger_time_and_survives_signing_again(study, patient, monkeypatch):

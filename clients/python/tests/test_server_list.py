@@ -34,6 +34,17 @@ def test_client_learns_and_caches_servers(cluster, outdated_file, tmp_path):
     assert (sorted(listed), fallback) == (["aggregator-0", "aggregator-1"], "removed")
 
 
+def test_new_cluster_file_precedes_the_stored_list(cluster, outdated_file, tmp_path):
+    (path := tmp_path / "servers").write_text("aggregator stored 127.0.0.1:1")
+    assert list_names(fedfence.Client(outdated_file, server_list_file=path), "aggregator") == ["stored", "removed"]
+    assert list_names(cluster.build_client(server_list_file=path), "aggregator")[2:] == ["stored"]
+
+
+def test_patient_has_the_stored_list_before_any_session(cluster, patient):
+    patient.schedule_file.update_entries({"servers": "ledger stored 127.0.0.1:1"})
+    assert list_names(fedfence.Patient(cluster.build_client(), patient.path).client, "ledger")[0] == "stored"
+
+
 def test_discovery_asks_the_ledger_once(outdated_file):
     def discover_servers():
         client = fedfence.Client(outdated_file)

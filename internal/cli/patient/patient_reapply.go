@@ -85,7 +85,7 @@ FILE is by default ` + accountLogName + ` in the cluster directory, to which 'in
 
 // reapplyChange does nothing if the ledger has the change or a later one of its kind, or lacks the patient.
 func (r *reapplicationRecord) reapplyChange(ctx context.Context, exchange *client.Client, change accountChange) error {
-	audit, err := exchange.GetPatientAudit(ctx, change.PatientID)
+	audit, err := exchange.GetConsentHistory(ctx, change.PatientID)
 	isKeyReplaced := slices.ContainsFunc(audit.GetRevocations(), func(revocation *fedfencev1.AuditRevocation) bool {
 		kind := revocation.GetKind()
 		return revocation.GetTimeMs() >= change.TimeMs &&

@@ -68,6 +68,9 @@ func revokeAsRegistrar(cmd *cobra.Command, patientID string) error {
 
 // reportRevocation prints the receipt, if there is one, and then only warns that saving it failed with err.
 func reportRevocation(cmd *cobra.Command, patient protocol.PatientID, receipt *fedfencev1.Receipt, err error) error {
+	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) {
+		return fmt.Errorf("%w\nNothing was revoked", err)
+	}
 	if receipt == nil {
 		return fmt.Errorf("%w\nThe ledger has NOT acknowledged the revocation, so consent may still be in force", err)
 	}

@@ -42,6 +42,15 @@ func (r *Reader) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 	if len(encodedToken) == 0 {
 		pageSize = cmp.Or(pageSize, DefaultFirstPageSize)
 	}
+	return r.readAuditPage(ctx, patient, nowMs, int(min(cmp.Or(pageSize, defaultAuditPageSize), MaxAuditPageSize)), encodedToken)
+}
+
+// GetConsentHistory is GetAudit without the contributions and their totals. It reads no manifest.
+func (r *Reader) GetConsentHistory(ctx context.Context, patient protocol.PatientID, nowMs int64, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
+	return r.readAuditPage(ctx, patient, nowMs, 0, encodedToken)
+}
+
+func (r *Reader) readAuditPage(ctx context.Context, patient protocol.PatientID, nowMs int64, contributionLimit int, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
 	return readSnapshot(r, &patient, func(s *Snapshot) (*fedfencev1.GetAuditResponse, error) {
 		token, err := parsePageToken(encodedToken, s.Position)
 		if err != nil {
@@ -61,7 +70,7 @@ func (r *Reader) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 				return nil, err
 			}
 		}
-		if err := a.readWindow(ctx, token.windowStart, r.Limits.AuditWindowSize); err != nil {
+		if err := a.readEvents(ctx, token.windowStart, r.Limits.AuditWindowSize); err != nil {
 			return nil, err
 		}
 		if len(encodedToken) == 0 && a.nextWindowStart != 0 && cluster.ClusterVersion > 1 {
@@ -72,7 +81,14 @@ func (r *Reader) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 				return nil, err
 			}
 		}
-		return a.response, a.readContributions(ctx, int(min(cmp.Or(pageSize, defaultAuditPageSize), MaxAuditPageSize)), token)
+		if contributionLimit == 0 {
+			a.skipContributions(token)
+			return a.response, nil
+		}
+		if err := a.readTotals(ctx); err != nil {
+			return nil, err
+		}
+		return a.response, a.readContributions(ctx, contributionLimit, token)
 	})
 }
 
@@ -98,10 +114,18 @@ func newAudit(reader *Snapshot, patient protocol.PatientID, position uint64, tim
 	}
 }
 
-// readWindow lists the first size events from startPosition, with each mandate's
-// totals. It reads later events only to find the ends of those mandates.
+// readWindow is readEvents with each mandate's totals.
 func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) error {
-	err := a.scanEvents(startPosition, a.response.Position+1, func(position uint64, event schema.ConsentEvent) error {
+	if err := a.readEvents(ctx, startPosition, size); err != nil {
+		return err
+	}
+	return a.readTotals(ctx)
+}
+
+// readEvents lists the first size events from startPosition.
+// It reads later events only to find the ends of those mandates.
+func (a *audit) readEvents(ctx context.Context, startPosition uint64, size int) error {
+	return a.scanEvents(startPosition, a.response.Position+1, func(position uint64, event schema.ConsentEvent) error {
 		if err := errors.Join(a.endMandates(position, event), ctx.Err()); err != nil {
 			return err
 		}
@@ -114,9 +138,24 @@ func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) 
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+}
+
+// skipContributions ends the window. A token with cursors is that of a page that has listed the window's events.
+func (a *audit) skipContributions(token pageToken) {
+	if len(token.cursors) > 0 {
+		a.response.Mandates, a.response.Revocations = nil, nil
 	}
+	a.endWindow(token)
+}
+
+func (a *audit) endWindow(token pageToken) {
+	if a.nextWindowStart != 0 {
+		token.windowStart, token.cursors = a.nextWindowStart, nil
+		a.response.NextPageToken = token.encodeToken()
+	}
+}
+
+func (a *audit) readTotals(ctx context.Context) error {
 	for _, study := range a.studies {
 		for _, mandate := range study.mandates {
 			if err := errors.Join(mandate.readTotals(a.reader, study.study.HeadVersion), ctx.Err()); err != nil {

@@ -48,10 +48,7 @@ func (a *audit) readContributions(ctx context.Context, pageSize int, token pageT
 	for {
 		studies = slices.DeleteFunc(studies, func(study *studyAudit) bool { return study.current == nil })
 		if len(studies) == 0 {
-			if a.nextWindowStart != 0 {
-				token.windowStart, token.cursors = a.nextWindowStart, nil
-				a.response.NextPageToken = token.encodeToken()
-			}
+			a.endWindow(token)
 			return nil
 		}
 		if len(a.response.Contributions) == pageSize {

@@ -134,6 +134,9 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 	err := s.runAudit(ctx, request, protocol.ResourceAudit, func(patient protocol.PatientID) (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
 		audit, err = readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.GetAuditResponse, error) {
+			if request.GetOmitsContributions() {
+				return r.GetConsentHistory(ctx, patient, nowMs, request.GetPageToken())
+			}
 			return r.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
 		})
 		if errors.Is(err, statemachine.ErrNotFound) {

@@ -12,8 +12,6 @@ from fedfence.privacy import compute_epsilon
 from fedfence.scope import Scope
 from fedfence.terms import Terms
 
-_MAX_EVENT_COUNT_PER_PAGE = 1000
-
 
 @dataclass(frozen=True)
 class AuditMandate:
@@ -119,23 +117,21 @@ def fetch_ledger_time(client: Client, identity: Identity) -> int:
 
 
 def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit:
-    pages: list[JsonObject] = []
-    page_token = ""
-    while not pages or page_token:
-        request = {"pageSize": page_size, "pageToken": page_token}
-        pages.append(call_as_patient(client, identity, "PatientService/GetAudit", request))
-        page_token = pages[-1].get("nextPageToken", "")
-    return _parse_pages(pages)
+    return _fetch_pages(client, identity, {"pageSize": page_size})
 
 
 def fetch_consent_history(client: Client, identity: Identity) -> Audit:
-    """Return an audit with all grants and revocations, which may lack contributions."""
-    audit = _parse_pages([call_as_patient(client, identity, "PatientService/GetAudit", {"pageSize": 1})])
-    is_complete = len(audit.mandates) + len(audit.revocations) < _MAX_EVENT_COUNT_PER_PAGE
-    return audit if is_complete else fetch_audit(client, identity)
+    """Return an audit that may lack the contributions and their totals. It needs no bucket."""
+    return _fetch_pages(client, identity, {"omitsContributions": True})
 
 
-def _parse_pages(pages: list[JsonObject]) -> Audit:
+def _fetch_pages(client: Client, identity: Identity, options: JsonObject) -> Audit:
+    pages: list[JsonObject] = []
+    page_token = ""
+    while not pages or page_token:
+        request = options | {"pageToken": page_token}
+        pages.append(call_as_patient(client, identity, "PatientService/GetAudit", request))
+        page_token = pages[-1].get("nextPageToken", "")
     contributions = [_parse_contribution(item) for page in pages for item in page.get("contributions", [])]
     return Audit(
         position=get_integer(pages[0], "position"),

@@ -96,7 +96,9 @@ class Client:
             cluster["ledgers"] += cluster.get("gateways", [])
             cache_path = Path(server_list_file) if server_list_file else None
             revoked = RevokedNodes(self.cluster_id, cluster["ca_certificate"], cluster.get("revoked_nodes", []))
-            self.directory = ServerDirectory(list_servers("ledger") + list_servers("aggregator"), cache_path, revoked)
+            self.directory = ServerDirectory(
+                list_servers("ledger") + list_servers("aggregator"), cache_path, revoked, self.cluster_id
+            )
             self.ledgers = build_group("ledger", credential_file)
             self.aggregators = build_group("aggregator", None)
 

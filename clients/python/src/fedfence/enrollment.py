@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from fedfence.audit import fetch_audit
+from fedfence.audit import fetch_consent_history
 from fedfence.client import Client
 from fedfence.codes import check_enrollment_code
 from fedfence.encoding import decode_base64, encode_base64
@@ -44,5 +44,5 @@ def _redeem_code(client: Client, identity: Identity, code: str) -> None:
     identity.patient_id, identity.state.key_generation = decode_base64(response["patientId"]), response["keyGeneration"]
     if identity.state.key_generation > 1:
         # The next grant must name the position of the key rotation.
-        revocations = fetch_audit(client, identity).revocations
+        revocations = fetch_consent_history(client, identity).revocations
         identity.state.all_studies_position = max(item.position for item in revocations if item.kind == "key_rotation")

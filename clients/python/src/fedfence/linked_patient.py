@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,12 +12,12 @@ from fedfence.codes import format_device_key, format_pairing_code, parse_pairing
 from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
 from fedfence.consent_state import ConsentState, StudyConsent
 from fedfence.encoding import JsonObject, decode_base64, get_integer
-from fedfence.errors import InvalidDataError, RejectionError, report_malformed
+from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
 from fedfence.mandates_file import MandatesFile
 from fedfence.receipt import Receipt, send_write
-from fedfence.revocations import RevocationRequest, RevokedMandate
+from fedfence.revocations import RevocationDirectory, RevocationRequest, RevokedMandate
 from fedfence.revoker import Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile, list_device_mandates
@@ -37,6 +38,12 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
         else:
             content = {_VERSION_KEY: FORMAT_VERSION, "device_key": PrivateKey.generate_random(algorithm).format_text()}
         key = PrivateKey.parse_text(content["device_key"])
+        if pairing and "pairing_code" in content:
+            previous_id, new_id = (parse_pairing_code(item["pairing_code"])[0] for item in (content, pairing))
+            if previous_id != new_id and RevocationDirectory(path, previous_id).list_requests():
+                raise FedfenceError(
+                    f"the previous patient has a pending revocation in {path}.revocations: send it first"
+                )
         write_json_file(path, content | pairing)
     return format_device_key(key.public_key)
 
@@ -46,22 +53,26 @@ class LinkedPatient(Revoker):
 
     def __init__(self, client: Client, device_file: FilePath) -> None:
         """Ask the ledger only if the device has never stored its mandates."""
-        self.client, self.path = client, Path(device_file).resolve()
+        self.path = Path(device_file).resolve()
         with report_malformed(f"device file {device_file}"):
             content = read_json_file(self.path, _VERSION_KEY)
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = pairing = parse_pairing_code(content["pairing_code"])
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
-        self.schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
         # The start of the latest sync_mandates, on the monotonic clock.
         self.sync_time = -math.inf
-        owner = format_pairing_code(*pairing)
-        self._file = MandatesFile(self.path, f"{client.cluster_id.hex()}/{owner}")
-        self.store = StateStore(client, self._file, self.path, owner)
+        fingerprint = compute_fingerprint(self.device_key.public_key).hex()
+        self.mandates_file = MandatesFile(
+            self.path, f"{client.cluster_id.hex()}/{format_pairing_code(*pairing)}/{fingerprint}"
+        )
+        schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
+        super().__init__(client, StateStore(client, self.mandates_file, self.path, self.id), schedule_file)
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()
-        if not self._file.has_state():
-            self.sync_mandates()
+        if not self.mandates_file.has_state():
+            # A device whose mandates were lost or ended by a restore must still be able to revoke offline.
+            with suppress(*[UnavailableError] if self.mandates_file.path.exists() else []):
+                self.sync_mandates()
 
     def find_study_id(self, study: Study | str | int) -> int:
         """Ask the ledger only about a name that the device has not looked up before."""
@@ -80,12 +91,14 @@ class LinkedPatient(Revoker):
         Each mandate ends for all of its devices, and only the patient can grant it again.
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
         """
-        request = self._build_request(study)
+        return self._revoke_study(study)
+
+    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
             mandates = self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
             request = replace(request, mandates=mandates)
         self.store.apply_request(request)
-        return self._save_and_send(request)
+        return request
 
     def _send_request(self, request: RevocationRequest) -> list[Receipt]:
         """Also end the mandates that only the ledger lists, except those granted after a receipt of the request."""
@@ -98,7 +111,8 @@ class LinkedPatient(Revoker):
                     # Usually the mandate has ended. The next list has the one that superseded it, if any.
                     errors.append(error)
             position_limit = min((receipt.position for receipt in receipts), default=math.inf)
-            listed = self._fetch_mandates().list_revoked_mandates(request.study_id)
+            # A revocation needs no trust in the list, so an outdated pairing does not prevent it.
+            listed = self._fetch_mandates()[0].list_revoked_mandates(request.study_id)
             if not (active := [mandate for mandate in listed if mandate.position < position_limit]):
                 break
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
@@ -129,14 +143,14 @@ class LinkedPatient(Revoker):
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
-        try:
-            self._fetch_mandates(**limits)
-        finally:
-            self.store.save_or_warn()
+        _, error = self._fetch_mandates(**limits)
+        self.store.save_or_warn()
+        if error:
+            raise error
         return self.list_mandates()
 
-    def _fetch_mandates(self, **limits: float) -> ConsentState:
-        """Return the ledger's list, and adopt it in memory."""
+    def _fetch_mandates(self, **limits: float) -> tuple[ConsentState, InvalidDataError | None]:
+        """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""
         verified = ConsentState()
 
         def replace_mandates(state: ConsentState) -> None:
@@ -153,18 +167,21 @@ class LinkedPatient(Revoker):
             stored_terms = self.store.load_state(skips_errors=True).round_ms_by_terms
             known_terms = {terms.compute_hash(): terms for terms in stored_terms}
             response = list_device_mandates(self.client, self.id, self.device_key, known_terms, **limits)
+            listed, unverified = response.get("mandates", []), ConsentState()
+            for item in listed:
+                with suppress(InvalidDataError):
+                    unverified.record_grant(SignedPayload.parse_json(item["grant"]), get_integer(item, "position"), 0)
             try:
-                listed = response.get("mandates", [])
                 signers = self._verify_signers(response) if listed else {}
                 for item in listed:
                     self._verify_mandate(item, signers, known_terms, verified)
-            except InvalidDataError:
+            except InvalidDataError as error:
                 verified = ConsentState()
                 if self.store.load_state(skips_errors=True).studies:
                     self.store.apply_update(replace_mandates)
-                raise
+                return unverified, error
             self.store.apply_update(replace_mandates)
-        return verified
+        return unverified, None
 
     def _verify_signers(self, response: JsonObject) -> dict[bytes, bytes]:
         """Return the public key for each valid value of `signer_key`."""

@@ -33,7 +33,6 @@ class Patient(Revoker):
     """
 
     def __init__(self, client: Client, identity_file: FilePath) -> None:
-        self.client = client
         self.path = Path(identity_file).resolve()
         self._identity = Identity.load_file(self.path, client)
         if self._identity.state.key_generation == 0:
@@ -41,9 +40,9 @@ class Patient(Revoker):
         self.id = self._identity.patient_id
         self.device_key = self._identity.device_key
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
-        self.schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
         file = IdentityFile(self.path, client, self._identity.patient_key)
-        self.store = StateStore(client, file, self.path, self.id.hex())
+        schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
+        super().__init__(client, StateStore(client, file, self.path, self.id), schedule_file)
 
     @classmethod
     def enroll_identity(
@@ -115,11 +114,7 @@ class Patient(Revoker):
         No version published after the receipt includes the mandate. Earlier versions remain.
         After an UnavailableError, consent may still be in force: call resend_revocations.
         """
-        request = self._build_request(study)
-        self.store.apply_request(request)
-        if not request.needs_lookup():
-            self._sign_request(request)
-        return self._save_and_send(request)[0]
+        return self._revoke_study(study)[0]
 
     def revoke_all_consent(self) -> Receipt:
         return self.revoke_consent(ALL_STUDIES)
@@ -207,6 +202,12 @@ class Patient(Revoker):
                 if self._send_grant(signed).position == position:
                     return True
         return False
+
+    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
+        self.store.apply_request(request)
+        if not request.needs_lookup():
+            self._sign_request(request)
+        return request
 
     def _sign_request(self, request: RevocationRequest) -> SignedPayload:
         """Also add the write to the state in memory, because earlier releases read only that from a shared file."""

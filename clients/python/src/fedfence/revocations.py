@@ -87,9 +87,9 @@ class RevocationRequest:
 class RevocationDirectory:
     """It has one file for each request, so that storing one needs no lock."""
 
-    def __init__(self, path: Path, owner: str, cluster_ids: list[bytes]) -> None:
-        """`owner` is the patient ID, or the pairing code of a linked device."""
-        self._path, self._owner, self._cluster_ids = Path(f"{path}.revocations"), owner, cluster_ids
+    def __init__(self, path: Path, patient_id: bytes, cluster_ids: list[bytes] | None = None) -> None:
+        """Without `cluster_ids`, the requests of any cluster are listed."""
+        self._path, self._patient_id, self._cluster_ids = Path(f"{path}.revocations"), patient_id.hex(), cluster_ids
 
     def list_requests(self, *, skips_errors: bool = False) -> list[RevocationRequest]:
         ignored = (OSError, InvalidDataError) if skips_errors else (FileNotFoundError,)
@@ -101,13 +101,14 @@ class RevocationDirectory:
             with suppress(*ignored), report_malformed(f"revocation file {path}"):
                 content = read_json_file(path)
                 request = RevocationRequest.parse_json(content)
-                if content["owner"] == self._owner and request.cluster_id in self._cluster_ids:
+                is_for_cluster = self._cluster_ids is None or request.cluster_id in self._cluster_ids
+                if content["patient_id"] == self._patient_id and is_for_cluster:
                     requests.append(request)
         return requests
 
     def write_request(self, request: RevocationRequest) -> None:
         self._path.mkdir(0o700, exist_ok=True)
-        content = {"format_version": FORMAT_VERSION, "owner": self._owner} | request.format_json()
+        content = {"format_version": FORMAT_VERSION, "patient_id": self._patient_id} | request.format_json()
         write_file(self._get_path(request), json.dumps(content).encode())
         sync_directory(self._path.parent)
 

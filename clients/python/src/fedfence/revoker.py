@@ -1,6 +1,7 @@
 """What a Patient and a LinkedPatient share: their stored mandates, and the course of a revocation."""
 
 from abc import ABC, abstractmethod
+from contextlib import suppress
 from dataclasses import replace
 
 from fedfence.client import Client, Study
@@ -8,6 +9,7 @@ from fedfence.consent import ALL_STUDIES, Mandate
 from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, check_range
 from fedfence.receipt import Receipt
 from fedfence.revocations import RevocationRequest
+from fedfence.schedule_file import ScheduleFile
 from fedfence.state_store import StateStore
 
 # The ledger's final answers to a revocation. Any other reason is that of a server or proxy, and may end.
@@ -15,8 +17,13 @@ FINAL_REASONS = ("invalid_argument", "bad_signature", "stale_key_generation", "n
 
 
 class Revoker(ABC):
-    client: Client
-    store: StateStore
+    def __init__(self, client: Client, store: StateStore, schedule_file: ScheduleFile) -> None:
+        self.client, self.store, self.schedule_file = client, store, schedule_file
+        # The nonces of the revocations whose own calls are sending them.
+        self._active_nonces: set[bytes] = set()
+        # A revocation that precedes any session also needs the stored server list and revoked nodes.
+        with suppress(AttributeError, KeyError, ValueError):
+            client.directory.restore_servers(schedule_file.read_entries()["servers"])
 
     def get_mandate(self, study_id: int) -> Mandate | None:
         """Return the study's stored mandate, unless a revocation or a later write is known. It may have expired."""
@@ -27,6 +34,10 @@ class Revoker(ABC):
 
     def has_pending_revocations(self) -> bool:
         return bool(self.store.load_state().list_revocations())
+
+    def needs_resend(self) -> bool:
+        """Return whether a revocation is pending, and its own call has ended or is in another process."""
+        return any(request.nonce not in self._active_nonces for request in self.store.load_state().list_revocations())
 
     def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
         """Send the pending revocations, of one study or of all. Every session does this too.
@@ -49,6 +60,10 @@ class Revoker(ABC):
         # An unreadable file may hold another.
         self.store.load_state()
         return receipts
+
+    @abstractmethod
+    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
+        """Complete a new request, and make it pending in memory."""
 
     @abstractmethod
     def _send_request(self, request: RevocationRequest) -> list[Receipt]:
@@ -74,11 +89,15 @@ class Revoker(ABC):
         covered = filter(request.covers_request, state.list_revocations())
         return replace(request, replaced_nonces=tuple(nonce for earlier in covered for nonce in earlier.list_nonces()))
 
-    def _save_and_send(self, request: RevocationRequest) -> list[Receipt]:
-        self.store.save_before_sending()
+    def _revoke_study(self, study: Study | str | int) -> list[Receipt]:
+        request = self._build_request(study)
+        self._active_nonces.add(request.nonce)
         try:
+            request = self._apply_request(request)
+            self.store.save_before_sending()
             return self._send_request(self._look_up_study(request))
         finally:
+            self._active_nonces.remove(request.nonce)
             self.store.save_or_warn()
 
     def _look_up_study(self, request: RevocationRequest) -> RevocationRequest:

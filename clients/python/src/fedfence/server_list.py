@@ -16,6 +16,7 @@ SERVER_LIST_HEADER = "Fedfence-Servers"
 MAX_REPLACEABLE_GATEWAY_COUNT = 3
 # Spreads the ledger calls of devices that reach no aggregator.
 _MAX_DISCOVERY_DELAY_SECONDS = 6 * 3600
+_SOURCE_PREFIX = "source "
 
 
 @dataclass(frozen=True)
@@ -52,31 +53,44 @@ class ServerDirectory:
     """Follows the server list that responses carry, and keeps it in `cache_path`, if set."""
 
     def __init__(
-        self, cluster_file_servers: list[Server], cache_path: Path | None, revoked: RevokedNodes | None = None
+        self,
+        cluster_file_servers: list[Server],
+        cache_path: Path | None,
+        revoked: RevokedNodes | None = None,
+        cluster_id: bytes = b"",
     ) -> None:
         self.revoked = revoked = revoked or RevokedNodes(b"", "", [])
         self._cluster_file_servers = servers = cluster_file_servers
         self._cache_path = cache_path
-        if cache_path:
-            with suppress(OSError, ValueError):
-                servers = _parse_servers(cached := cache_path.read_text()) or servers
-                revoked.learn_revocations(cached)
+        # The first entry of a stored list identifies the cluster file. Earlier releases wrote none.
+        self._source = f"{_SOURCE_PREFIX}{cluster_id.hex()} {_compute_tag(_encode_list(servers, revoked))},"
+        # It was stored with another cluster file, and adds fallbacks until the client learns a list.
+        self._superseded_list = ""
         # One attribute, so that threads see a list together with its tag.
         self._current = servers, _compute_tag(_encode_list(servers, revoked))
         self._is_outage_new = self._has_response = False
         self._discovery_time = 0.0
+        if cache_path:
+            with suppress(OSError, ValueError):
+                self.restore_servers(cached := cache_path.read_text())
+                if not cached.startswith(_SOURCE_PREFIX):
+                    self._write_cache()
 
     def get_tag(self) -> str:
         return self._current[1]
 
     def encode_servers(self) -> str:
-        return _encode_list(self._current[0], self.revoked)
+        return self._superseded_list or self._source + _encode_list(self._current[0], self.revoked)
 
     def restore_servers(self, encoded: str, *, delays_discovery: bool = False) -> None:
         """Take a result of encode_servers from an earlier process, unless a server has answered this one."""
         self.revoked.learn_revocations(encoded)
         if not self._has_response and (servers := _parse_servers(encoded)):
-            self._current = servers, _compute_tag(_encode_list(servers, self.revoked))
+            # A call may end before it has tried every server, so those of a new cluster file come first.
+            if encoded.startswith(_SOURCE_PREFIX) and not encoded.startswith(self._source):
+                self._superseded_list = encoded
+            else:
+                self._current, self._superseded_list = (servers, _compute_tag(_encode_list(servers, self.revoked))), ""
             self._is_outage_new = delays_discovery
 
     def order_servers(self, role: str) -> list[Server]:
@@ -88,7 +102,8 @@ class ServerDirectory:
         listed = shuffle_servers(self._current[0])
         gateways = [server for server in listed if server.is_gateway]
         others = [server for server in listed if server not in gateways]
-        fallbacks = [server for server in shuffle_servers(self._cluster_file_servers) if server not in listed]
+        unlisted = self._cluster_file_servers + _parse_servers(self._superseded_list)
+        fallbacks = [server for server in shuffle_servers(unlisted) if server not in listed]
         preferred_count = 3 if len(gateways) > MAX_REPLACEABLE_GATEWAY_COUNT else 2
         ordered = gateways[:preferred_count] + others + gateways[preferred_count:] + fallbacks
         # A call needs a server to try, and another node may have taken over the address of a revoked one.
@@ -106,6 +121,10 @@ class ServerDirectory:
             self._current = servers, _compute_tag(encoded)
         elif not has_new_revocation:
             return
+        self._superseded_list = ""
+        self._write_cache()
+
+    def _write_cache(self) -> None:
         if self._cache_path:
             with suppress(OSError):
                 write_file(self._cache_path, self.encode_servers().encode())

@@ -110,6 +110,8 @@ class SessionLoop:
         schedule = decode_schedule(saved.get(self._key, {}))
         self._saved_schedule = deepcopy(schedule)
         self._schedule = served.schedule = schedule or served.schedule or self._create_schedule()
+        if isinstance(self._patient, LinkedPatient) and not self._patient.mandates_file.has_state():
+            self._schedule.mandate_read_time = time.monotonic()
         self._session = Session(self._patient.client, self._patient.device_key, self._schedule, deadline)
         with suppress(AttributeError, KeyError, TypeError, ValueError):
             self._session.device.token = bytes.fromhex(saved["token"])
@@ -228,11 +230,9 @@ class SessionLoop:
         if self._revocation and self._revocation.done():
             if error := self._revocation.exception():
                 _logger.warning("revocation is still pending: %s", error)
-            self._revocation, self._revocation_time = None, now + _LOCAL_RETRY_SECONDS
-        elif not self._patient.has_pending_revocations():
-            # A revocation that begins during the session is sent by its caller first.
-            self._revocation_time = now + _LOCAL_RETRY_SECONDS
-        elif not self._revocation and now >= self._revocation_time:
+            is_refused = error and not isinstance(error, UnavailableError)
+            self._revocation, self._revocation_time = None, now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
+        elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
             self._revocation = start_thread(self._patient.resend_revocations)
 
     def _read_mandates(self, deadline: float) -> None:

@@ -34,9 +34,9 @@ class StateFile(Protocol):
 class StateStore:
     """It is safe for concurrent use."""
 
-    def __init__(self, client: Client, file: StateFile, path: Path, owner: str) -> None:
+    def __init__(self, client: Client, file: StateFile, path: Path, patient_id: bytes) -> None:
         self._file, self._cluster_id = file, client.cluster_id
-        self._directory = RevocationDirectory(path, owner, [client.cluster_id, *client.previous_cluster_ids])
+        self._directory = RevocationDirectory(path, patient_id, [client.cluster_id, *client.previous_cluster_ids])
         # It guards the next four attributes, and is never held while a save waits for a lock or a write.
         self._mutex = threading.Lock()
         self._unsaved_requests: list[RevocationRequest] = []

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func (p *testPhone) requireNoMandates() {
+	p.t.Helper()
+	require.Empty(p.t, mustSucceed(p.listMandates(p.t.Context(), nil)).GetMandates())
+}
+
+func TestPendingRevocationSurvivesANewPairingAndNeedsNoValidOne(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	p.revokeOffline(protocol.AllStudies)
+	require.ErrorContains(t, client.CheckUnlinking(p.getStatePath(), p.pairing.Patient), "pending revocation")
+	p.pairing.KeyFingerprint = protocol.NewID()
+	linked, _ := p.startProcess(nil)
+	require.NoError(t, linked.Patient.ResendRevocations(t.Context()))
+	p.requireNoMandates()
+	require.NoError(t, client.CheckUnlinking(p.getStatePath(), p.pairing.Patient))
+}
+
+func TestNewDeviceKeyHasNoMandatesOfTheOldOneAndRevokes(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	p.runSessionAfter(0, trainConstant)
+	path := p.getStatePath()
+	p.deviceKey = generateKey(t)
+	p.joinStudy(1)
+	linked, _ := p.startProcess(nil)
+	linked.Patient.PersistAt(path)
+	require.Empty(t, linked.Patient.ListMandates())
+	require.Len(t, mustSucceed(linked.RevokeMandates(t.Context(), protocol.AllStudies)), 1)
+}
+
+func TestUploadIsNotRetriedAfterAnotherProcessRevokes(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	_, participant := p.startProcess(trainConstant)
+	participant.CallOptions = []client.CallOption{client.Observe(func(attempt client.Attempt) {
+		if attempt.Operation == "Upload" {
+			p.revokeOffline(1)
+		} else {
+			p.mock.servers[attempt.Server].Close()
+		}
+	})}
+	mustSucceed(participant.RunSession(t.Context()))
+	p.mock.runLocked(func() { require.Empty(t, p.mock.uploads) })
+	p.requireNoMandates()
+}
+
+func TestSessionReadsTheMandatesAfterTheirFileIsDamaged(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	p.runSessionAfter(0, trainConstant)
+	p.runSessionAfter(20*time.Minute, trainConstant)
+	require.NoError(t, os.WriteFile(p.getStatePath()+".mandates", nil, 0o600))
+	p.runSessionAfter(time.Minute, trainConstant)
+	linked, _ := p.startProcess(nil)
+	require.Len(t, linked.Patient.ListMandates(), 1)
+}
+
+func TestPatientHasTheStoredServerListBeforeAnySession(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	session := map[string]any{"format_version": 1, "owner": p.mock.cluster.ID, "servers": "ledger stored " + p.mock.cluster.Ledgers[0].Address}
+	require.NoError(t, jsonfile.WriteValue(p.getStatePath()+".session", session, 0o600))
+	c := p.mock.newClient(t, client.Options{StateDirectory: p.directory})
+	c.NewLinkedPatient(p.pairing, p.deviceKey)
+	require.Equal(t, "stored", c.ListServers().Ledgers[0].Name)
+}
