@@ -149,7 +149,8 @@ func TestBackupContinuesWithoutALostSegmentOfModels(t *testing.T) {
 		}
 	}
 	releasetest.StartStoredCluster(t, f.directory)
-	require.EqualValues(t, 64, f.runCommand("backup", "new-backup")["lost_model_count"])
+	// A rollback has its own copy of one of the segment's 64 models.
+	require.EqualValues(t, 63, f.runCommand("backup", "new-backup")["lost_model_count"])
 	f.waitForOutput(false, "1 segments and models remain lost", "backup", "repair", "new-backup")
 	f.runCommand("backup", "repair", "backup")
 	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
