@@ -133,3 +133,10 @@ func TestInequalityExcludesItsValueWithADecimalComma(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"2"}, values)
 }
+
+func TestLabelComparesALongCodeExactly(t *testing.T) {
+	definition := Definition{Label: "concept = 45000004", Ranges: map[string][]float64{"x": {0, 2}}}
+	labels, err := loadColumn(t, definition, "x,concept\n1,45000003\n1,45000004\n1,45000005\n", "concept")
+	require.NoError(t, err)
+	require.Equal(t, []string{"false", "true", "false"}, labels)
+}

@@ -99,7 +99,7 @@ func TestDamagedIdentifierIsRefused(t *testing.T) {
 func TestSpellingsOfOneIdentifierAreRefused(t *testing.T) {
 	for first, second := range map[string]string{
 		"00123": "123", "124": "124.0", "BN-001": "bn 1", "079 088 001": "079088001", "1234": "1.234", "'0125": "0125",
-		`="0126"`: "0126", "127": "１２７", "128": "12\u200b8", "Vũ Hòa": "VŨ  HOÀ", "O'Neil": "O’Neil",
+		`="0126"`: "0126", "127": "１２７", "128": "12\u200b8", "Vũ Hòa": "VŨ  HOÀ", "O'Neil": "O’Neil", "lan@example.org": "Lan@Example.org",
 	} {
 		_, err := ReadList(writeFile(t, "mrn;name\n"+first+";An\n"+second+";An\n"), "mrn")
 		require.ErrorContains(t, err, "resembles", first)

@@ -1,0 +1,9 @@
+# Python reorders adjacent empty tensors
+
+- **Status:** fixed
+- **Found by:** an earlier review, by a model.
+- **Symptom:** the result of `fit` was refused.
+- **Cause:** tensors with equal offsets were sorted by name.
+- **Fix:** Go and Python keep the order of the header.
+- **Test:** `test_adjacent_empty_tensors_keep_their_order`. Not run without the fix; the case failed at 1f132b5.
+- **Cost:** none.

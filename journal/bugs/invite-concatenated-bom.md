@@ -1,0 +1,9 @@
+# `invite-all` invites a second header that has a byte order mark
+
+- **Status:** fixed
+- **Found by:** an earlier review, by a model.
+- **Symptom:** the header of a concatenated file got an invitation.
+- **Cause:** the mark made it differ from the first header.
+- **Fix:** a repeated header is recognized with the mark too.
+- **Test:** `TestRepeatedHeaderIsNoPatient`. Not run without the fix; the case failed at 1f132b5.
+- **Cost:** none.
