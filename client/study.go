@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -155,8 +156,18 @@ func (c *Client) ListRounds(ctx context.Context, study uint32, firstNumber uint6
 
 // ListRoundPage is ListRounds for at most request.Limit rounds.
 func (c *Client) ListRoundPage(ctx context.Context, request *fedfencev1.ListRoundsRequest, options ...CallOption) ([]*fedfencev1.Round, error) {
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRounds, request)
-	return response.GetRounds(), err
+	var rounds []*fedfencev1.Round
+	for firstNumber := request.GetFirstNumber(); ; firstNumber = rounds[len(rounds)-1].GetNumber() + 1 {
+		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRounds, &fedfencev1.ListRoundsRequest{
+			StudyId: request.GetStudyId(), FirstNumber: firstNumber, Limit: cmp.Or(request.GetLimit(), listPageLength) - uint32(len(rounds)), AllowsTruncation: true,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if rounds = append(rounds, response.GetRounds()...); !response.GetIsTruncated() || len(response.GetRounds()) == 0 {
+			return rounds, nil
+		}
+	}
 }
 
 func collectPages[T interface{ GetNumber() uint64 }](firstNumber uint64, getPage func(firstNumber uint64) ([]T, error)) ([]T, error) {

@@ -35,7 +35,9 @@ type Verifier struct {
 	cluster protocol.ClusterID
 	// firstCluster began the ledger. It differs from cluster after a restore.
 	firstCluster protocol.ClusterID
-	keys         *keyring
+	// clusters has both, and every other ID of the cluster file.
+	clusters []protocol.ClusterID
+	keys     *keyring
 }
 
 // NewVerifier trusts only the IDs, the checkpoint keys and the certificate authority in description.
@@ -45,7 +47,7 @@ func NewVerifier(description *protocol.Cluster) (*Verifier, error) {
 		return nil, err
 	}
 	clusters := slices.Concat(description.PreviousIDs, []protocol.ClusterID{description.ID})
-	return &Verifier{cluster: description.ID, firstCluster: clusters[0], keys: keys}, nil
+	return &Verifier{cluster: description.ID, firstCluster: clusters[0], clusters: clusters, keys: keys}, nil
 }
 
 // OpenCheckpoint verifies and parses a signed checkpoint.

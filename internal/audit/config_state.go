@@ -50,10 +50,10 @@ func (c *ConfigState) approveConfig(named *fedfencev1.RoundConfig, isNewCurrency
 	return nil
 }
 
-// checkPayment returns an error unless the round's budget can pay contributorCount more updates.
+// checkPayment returns an error unless the round's budget can pay contributorCount more updates. Any budget can pay nothing.
 func (c *ConfigState) checkPayment(round *roundState, contributorCount uint64) error {
 	total := c.Paid[round.Terms.Currency] + contributorCount*round.Terms.Compensation
-	if round.CompensationBudget != 0 && total > round.CompensationBudget {
+	if round.CompensationBudget != 0 && round.Terms.Compensation != 0 && total > round.CompensationBudget {
 		return fmt.Errorf("%d updates raise the total paid to %d, above the compensation budget of %d",
 			contributorCount, total, round.CompensationBudget)
 	}

@@ -15,16 +15,18 @@ import (
 // state is the auditor's own copy of keys, terms, consent, budgets and version chains. With the
 // ledger it shares the syntax of commands and the coverage rule, but no state transition.
 type state struct {
-	Cluster         protocol.ClusterID
-	TimeMs          int64
-	FormatVersion   uint32
-	RestorePosition uint64
-	Credentials     credentialState
-	Nodes           nodeState
-	Patients        map[protocol.PatientID]*patientState
+	Cluster protocol.ClusterID
+	// PreviousClusters are those that the restores so far have replaced.
+	PreviousClusters []protocol.ClusterID
+	TimeMs           int64
+	FormatVersion    uint32
+	RestorePosition  uint64
+	Credentials      credentialState
+	Nodes            nodeState
+	Patients         map[protocol.PatientID]*patientState
 	// Studies is indexed by study ID minus 1.
 	Studies []*studyState
-	// Revocations holds write IDs. A grant cannot recur, because it falsifies its own precondition.
+	// Revocations holds their write IDs, and those of key authorizations. A grant cannot recur, because it falsifies its own precondition.
 	Revocations map[protocol.Hash]struct{}
 	statement   *Statement
 	Summary     Summary
@@ -77,6 +79,9 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		return fmt.Errorf("format_version is %d, below that of the previous record, %d", record.GetFormatVersion(), s.FormatVersion)
 	}
 	s.TimeMs, s.FormatVersion = record.GetTimeMs(), record.GetFormatVersion()
+	if s.statement != nil {
+		s.statement.advanceReplay(s.TimeMs)
+	}
 	if credential := record.GetCommand().GetCredential(); credential != nil {
 		s.Credentials.registerCredential(credential)
 	}
@@ -97,6 +102,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		for _, patient := range s.Patients {
 			s.endMandates(patient, protocol.AllStudies, record.GetPosition())
 		}
+		s.PreviousClusters = append(s.PreviousClusters, s.Cluster)
 		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
 		s.Summary.RestoreCount++
 		if s.Nodes = (nodeState{}); s.FormatVersion >= quotaFormatVersion {
@@ -160,15 +166,13 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 	switch payload := entry.Payload.(type) {
 	case *protocol.KeyAuthorization:
 		patient.AuthorizedFingerprints = append(patient.AuthorizedFingerprints, payload.Key.Fingerprint())
-		return expected, nil
+		return expected, s.recordWriteID(entry)
 	case *protocol.Grant:
 		return s.applyGrant(patient, payload, position)
 	case *protocol.Revocation:
-		writeID := protocol.ComputeWriteID(entry.getSignedPayload().GetPayload())
-		if _, isRecorded := s.Revocations[writeID]; isRecorded {
-			return expected, errors.New("revocation repeats an earlier record")
+		if err := s.recordWriteID(entry); err != nil {
+			return expected, err
 		}
-		s.Revocations[writeID] = struct{}{}
 	}
 	if rotation := entry.Record.GetCommand().GetRotateKey(); rotation != nil {
 		if requested := rotation.GetKeyGeneration(); requested != 0 && requested != patient.KeyGeneration+1 {
@@ -180,6 +184,15 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 	patient.IsClosed = patient.IsClosed || entry.Record.GetCommand().GetRegistrarRevoke().GetClosesAccount()
 	expected.ended = s.endMandates(patient, entry.StudyID, position)
 	return expected, nil
+}
+
+func (s *state) recordWriteID(entry Entry) error {
+	writeID := protocol.ComputeWriteID(entry.getSignedPayload().GetPayload())
+	if _, isRecorded := s.Revocations[writeID]; isRecorded {
+		return errors.New("signed write repeats an earlier record")
+	}
+	s.Revocations[writeID] = struct{}{}
+	return nil
 }
 
 func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, position uint64) (expected effect, err error) {
@@ -240,8 +253,7 @@ func (s *state) endMandates(patient *patientState, studyID uint32, position uint
 
 // checkLastVersions compares a receipt with the state after its record.
 func (s *state) checkLastVersions(receipt *Receipt) error {
-	// A restore record does not name the patient of its receipt.
-	if !receipt.IsRevocation() || receipt.Record.GetCommand().GetRestore() != nil {
+	if !receipt.IsRevocation() || receipt.LacksPatient() {
 		return nil
 	}
 	claimed, expected := make(map[uint32]uint64), make(map[uint32]uint64)

@@ -69,6 +69,9 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	if actual := entry.Record.GetPosition(); actual != position {
 		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)
 	}
+	if command := entry.Record.GetCommand(); command != nil && entry.Record.GetFormatVersion() == firstFormatVersion {
+		statemachine.ClearLaterFields(command)
+	}
 	if signed := entry.getSignedPayload(); signed != nil {
 		if entry.Payload, err = protocol.ParsePayload(signed.GetPayload()); err != nil {
 			return entry, err

@@ -37,7 +37,7 @@ func (s *state) publishVersion(study *studyState, actor string, publish *fedfenc
 	s.Summary.VersionCount++
 	s.Summary.ContributionCount += manifest.GetCardinality()
 	if s.statement != nil {
-		s.statement.AddManifest(study.ID, manifest, s.TimeMs, round.Terms.GetScope())
+		s.statement.latestVersions = append(s.statement.latestVersions, replayedVersion{study.ID, manifest, round.Terms.GetScope()})
 	}
 	return study.payContributors(round, manifest.GetCardinality())
 }

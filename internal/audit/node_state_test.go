@@ -10,8 +10,11 @@ import (
 
 func TestReplayChecksRotationsAndClosures(t *testing.T) {
 	f := newFixture(t)
-	f.commitCommand("regrant 3", f.signGrant(f.patients[3], f.positions["registrar revoke 3"], newScope(70, "VND"), distantExpiryMs))
 	f.clusterVersion = reviewFormatVersion
+	f.commitCommand("registrar revoke 3", &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{
+		RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: f.patients[3].id[:]},
+	}})
+	f.commitCommand("regrant 3", f.signGrant(f.patients[3], f.positions["registrar revoke 3"], newScope(70, "VND"), distantExpiryMs))
 	f.commitCommand("rotation", &fedfencev1.Command{Kind: &fedfencev1.Command_RotateSecret{RotateSecret: &fedfencev1.RotateSecret{
 		Role: "aggregator", Generation: 1, SealedSecrets: []*fedfencev1.SealedSecret{{NodeName: "recipient"}},
 		Revocation: &fedfencev1.NodeRevocation{Name: "stolen"},

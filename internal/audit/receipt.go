@@ -78,6 +78,11 @@ type Receipt struct {
 	key       checkpointKey
 }
 
+// LacksPatient reports whether an earlier release issued the receipt for a restore. No replay can check its last versions.
+func (r *Receipt) LacksPatient() bool {
+	return r.Record.GetCommand().GetRestore() != nil && r.Patient == protocol.PatientID{}
+}
+
 // OpenReceipt verifies and parses a receipt.
 func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	extra, index, proof, signedCheckpoint, err := splitReceipt(data)
@@ -106,6 +111,9 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	receipt := &Receipt{
 		Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions(),
 		LeafHash: leafHash, isSummary: content.GetRecordHash() != nil, key: key,
+	}
+	if entry.Record.GetCommand().GetRestore() != nil {
+		copy(receipt.Patient[:], content.GetPatientId())
 	}
 	if grant, isGrant := entry.Payload.(*protocol.Grant); isGrant && grant.TermsHash != (protocol.Hash{}) {
 		if hash := protocol.ComputeTermsHash(content.GetTerms()); hash != grant.TermsHash {

@@ -62,7 +62,7 @@ func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options R
 			return Summary{}, CheckConsistency(earlier.Checkpoint, export.Checkpoint, nil)
 		}
 	}
-	r := &replay{state: newState(v.firstCluster, options.Statement), earlier: options.Earlier}
+	r := &replay{state: newState(v.firstCluster, options.Statement), clusters: v.clusters, earlier: options.Earlier}
 	if err := r.resumeReplay(ctx, export.records, export.Checkpoint.Size, options); err != nil {
 		return Summary{}, err
 	}
@@ -126,9 +126,24 @@ func (p *pendingRecord) parseFrame(position uint64) {
 }
 
 type replay struct {
-	state   *state
-	tree    treeHasher
-	earlier []*Document
+	state    *state
+	tree     treeHasher
+	earlier  []*Document
+	clusters []protocol.ClusterID
+}
+
+// checkRestore requires a restore to lead to a new, listed cluster. In an earlier one, revoked grants would be valid again.
+func (r *replay) checkRestore(restore *fedfencev1.Restore) error {
+	if restore == nil {
+		return nil
+	}
+	switch cluster := protocol.ClusterID(restore.GetClusterId()); {
+	case slices.Contains(r.state.PreviousClusters, cluster):
+		return fmt.Errorf("restore returns to cluster %v, which an earlier restore replaced", cluster)
+	case !slices.Contains(r.clusters, cluster):
+		return fmt.Errorf("restore leads to cluster %v, which the cluster file does not list", cluster)
+	}
+	return nil
 }
 
 // replayBatch parses records in parallel, applies them in order, and verifies their signatures in parallel.
@@ -144,7 +159,7 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 	var historyErr error
 	for i := 0; i < len(batch) && batch[i].err == nil && historyErr == nil; i++ {
 		record := &batch[i]
-		if record.err = r.state.applyEntry(record.entry); record.err != nil {
+		if record.err = cmp.Or(r.state.applyEntry(record.entry), r.checkRestore(record.entry.Record.GetCommand().GetRestore())); record.err != nil {
 			break
 		}
 		if signed := record.entry.getSignedPayload(); signed != nil {

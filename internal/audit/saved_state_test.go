@@ -13,7 +13,7 @@ import (
 // replayWithSavedStates saves and loads the state after every record, or after each fiftieth of a long export.
 func (f *fixture) replayWithSavedStates(export []byte) error {
 	document, cluster := panicOnError(f.openDocument(export)), f.getVerifier().firstCluster
-	r := &replay{state: newState(cluster, nil)}
+	r := &replay{state: newState(cluster, nil), clusters: f.getVerifier().clusters}
 	for size := document.Checkpoint.Size; r.tree.size < size; {
 		if err := r.replayBatch(readBatch(document.records, min(1+size/50, size-r.tree.size))); err != nil {
 			return err

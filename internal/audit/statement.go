@@ -17,17 +17,41 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Statement sums compensation over the versions published from FromMs up to, but excluding, ToMs.
+// Statement sums compensation over the versions published from FromMs up to, but excluding, ToMs and CompleteBeforeMs.
 type Statement struct {
 	FromMs, ToMs int64
 	// Position is the one through which the statement is complete.
 	Position uint64
-	// CompleteBeforeMs is the ledger time before which the statement's source has every version.
+	// CompleteBeforeMs is the ledger time before which the statement's source has every version. Set it before any is added.
 	CompleteBeforeMs int64
 	lines            map[mandateKey]*StatementLine
 	// totals has one line for each currency. It replaces lines for a reader without manifests.
 	totals []*StatementLine
+	// latestVersions are those of a replay that have the time CompleteBeforeMs.
+	latestVersions []replayedVersion
 }
+
+type replayedVersion struct {
+	studyID  uint32
+	manifest *roaring.Bitmap
+	terms    protocol.Scope
+}
+
+// advanceReplay takes the time of a replay's next record. Only a later time proves that no version with the previous time follows.
+func (s *Statement) advanceReplay(timeMs int64) {
+	if timeMs == s.CompleteBeforeMs {
+		return
+	}
+	publishTimeMs := s.CompleteBeforeMs
+	s.CompleteBeforeMs = timeMs
+	for _, version := range s.latestVersions {
+		s.AddManifest(version.studyID, version.manifest, publishTimeMs, version.terms)
+	}
+	s.latestVersions = nil
+}
+
+// CountVersionsAtEnd returns the number of an export's versions that have the time CompleteBeforeMs, and so belong to the next period.
+func (s *Statement) CountVersionsAtEnd() int { return len(s.latestVersions) }
 
 // StatementLine is what one mandate earned. Coverage ties a mandate to one currency.
 type StatementLine struct {
@@ -50,7 +74,9 @@ func NewStatement(fromMs, toMs int64) *Statement {
 }
 
 // IsInPeriod reports whether a version published at timeMs counts.
-func (s *Statement) IsInPeriod(timeMs int64) bool { return timeMs >= s.FromMs && timeMs < s.ToMs }
+func (s *Statement) IsInPeriod(timeMs int64) bool {
+	return timeMs >= s.FromMs && timeMs < min(s.ToMs, s.CompleteBeforeMs)
+}
 
 // IsComplete reports whether the source reaches the bounds of the period.
 // A ToMs of math.MaxInt64 is no bound: the period then ends where the source does.

@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/csv"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -26,13 +27,13 @@ func TestStatementsSumToTheManifests(t *testing.T) {
 		fromExport, fromAudits := NewStatement(test.fromMs, test.toMs), NewStatement(test.fromMs, test.toMs)
 		_, err := f.replayExport(export, ReplayOptions{Statement: fromExport})
 		require.NoError(t, err)
+		fromAudits.CompleteBeforeMs = int64(f.getSize()) * stepMs
 		patientIndexes := make(map[string]int)
 		for i, patient := range f.patients {
 			patientIndexes[patient.id.String()] = i
 			fromAudits.AddAudit(patient.id, panicOnError(f.ledger.GetAudit(t.Context(), patient.id, 0, 0, nil)))
 		}
 		fromAudits.NameStudies(f.ledger.ListStudies()...)
-		fromAudits.CompleteBeforeMs = int64(f.getSize()) * stepMs
 		require.Equal(t, fromExport, fromAudits)
 		require.Equal(t, test.toMs != distantExpiryMs, fromExport.IsComplete())
 		var actual []string
@@ -70,4 +71,12 @@ func TestByteOrderMarkPrecedesOnlyTextBeyondASCII(t *testing.T) {
 		require.True(t, strings.HasPrefix(output.String(), expectedPrefix), output.String())
 		require.Contains(t, output.String(), title)
 	}
+}
+
+func TestOpenPeriodEndsWithItsSource(t *testing.T) {
+	f, statement := newFixture(t), NewStatement(0, math.MaxInt64)
+	statement.CompleteBeforeMs = int64(f.positions["version 2"]) * stepMs
+	statement.AddAudit(f.patients[0].id, panicOnError(f.ledger.GetAudit(t.Context(), f.patients[0].id, 0, 0, nil)))
+	require.Len(t, statement.ListLines(), 1)
+	require.EqualValues(t, 1, statement.ListLines()[0].ContributionCount)
 }

@@ -97,7 +97,9 @@ type ReceiptContent struct {
 	Terms []byte `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
 	// In a receipt of format 2: the hash of the leaf, which is Version.manifest_commitment.
 	// record then has only the fields of that Publish record which identify the version.
-	RecordHash    []byte `protobuf:"bytes,5,opt,name=record_hash,json=recordHash,proto3" json:"record_hash,omitempty"`
+	RecordHash []byte `protobuf:"bytes,5,opt,name=record_hash,json=recordHash,proto3" json:"record_hash,omitempty"`
+	// For a restore, whose record names nobody: the patient of last_versions. Earlier releases omit it.
+	PatientId     []byte `protobuf:"bytes,6,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *ReceiptContent) GetTerms() []byte {
 func (x *ReceiptContent) GetRecordHash() []byte {
 	if x != nil {
 		return x.RecordHash
+	}
+	return nil
+}
+
+func (x *ReceiptContent) GetPatientId() []byte {
+	if x != nil {
+		return x.PatientId
 	}
 	return nil
 }
@@ -521,7 +530,7 @@ const file_fedfence_v1_receipt_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\x02 \x01(\tR\tstudyName\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xbd\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xdc\x01\n" +
 	"\x0eReceiptContent\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1d\n" +
 	"\n" +
@@ -529,7 +538,9 @@ const file_fedfence_v1_receipt_service_proto_rawDesc = "" +
 	"\rlast_versions\x18\x03 \x03(\v2\x18.fedfence.v1.LastVersionR\flastVersions\x12\x14\n" +
 	"\x05terms\x18\x04 \x01(\fR\x05terms\x12\x1f\n" +
 	"\vrecord_hash\x18\x05 \x01(\fR\n" +
-	"recordHash\"\xa0\x01\n" +
+	"recordHash\x12\x1d\n" +
+	"\n" +
+	"patient_id\x18\x06 \x01(\fR\tpatientId\"\xa0\x01\n" +
 	"\x11GetReceiptRequest\x12C\n" +
 	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rsignedRequest\x12\x1f\n" +
 	"\n" +

@@ -620,7 +620,9 @@ func (x *ListTermsResponse) GetTerms() []*Terms {
 }
 
 type GetClusterInfoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Commit the current ledger time, which takes as long as a write, and set complete_before_ms.
+	CommitsTime   bool `protobuf:"varint,1,opt,name=commits_time,json=commitsTime,proto3" json:"commits_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,11 +657,20 @@ func (*GetClusterInfoRequest) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *GetClusterInfoRequest) GetCommitsTime() bool {
+	if x != nil {
+		return x.CommitsTime
+	}
+	return false
+}
+
 type GetClusterInfoResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Later reads show every record that has or will have an earlier time.
+	CompleteBeforeMs *int64 `protobuf:"varint,2,opt,name=complete_before_ms,json=completeBeforeMs,proto3,oneof" json:"complete_before_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetClusterInfoResponse) Reset() {
@@ -697,6 +708,13 @@ func (x *GetClusterInfoResponse) GetCluster() *ClusterInfo {
 		return x.Cluster
 	}
 	return nil
+}
+
+func (x *GetClusterInfoResponse) GetCompleteBeforeMs() int64 {
+	if x != nil && x.CompleteBeforeMs != nil {
+		return *x.CompleteBeforeMs
+	}
+	return 0
 }
 
 type SetStudyStateRequest struct {
@@ -1609,9 +1627,11 @@ type ListRoundsRequest struct {
 	StudyId     uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	FirstNumber uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	// At most 1,000, which 0 selects.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The response may end after about 4 MiB, and then sets is_truncated.
+	AllowsTruncation bool `protobuf:"varint,4,opt,name=allows_truncation,json=allowsTruncation,proto3" json:"allows_truncation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRoundsRequest) Reset() {
@@ -1665,9 +1685,17 @@ func (x *ListRoundsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRoundsRequest) GetAllowsTruncation() bool {
+	if x != nil {
+		return x.AllowsTruncation
+	}
+	return false
+}
+
 type ListRoundsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rounds        []*Round               `protobuf:"bytes,1,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	IsTruncated   bool                   `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1735,13 @@ func (x *ListRoundsResponse) GetRounds() []*Round {
 		return x.Rounds
 	}
 	return nil
+}
+
+func (x *ListRoundsResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
 }
 
 type WatchRoundsRequest struct {
@@ -1852,10 +1887,13 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\rR\ffirstVersion\"=\n" +
 	"\x11ListTermsResponse\x12(\n" +
-	"\x05terms\x18\x01 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\"\x17\n" +
-	"\x15GetClusterInfoRequest\"L\n" +
+	"\x05terms\x18\x01 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\":\n" +
+	"\x15GetClusterInfoRequest\x12!\n" +
+	"\fcommits_time\x18\x01 \x01(\bR\vcommitsTime\"\x96\x01\n" +
 	"\x16GetClusterInfoResponse\x122\n" +
-	"\acluster\x18\x01 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"\xa3\x01\n" +
+	"\acluster\x18\x01 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x121\n" +
+	"\x12complete_before_ms\x18\x02 \x01(\x03H\x00R\x10completeBeforeMs\x88\x01\x01B\x15\n" +
+	"\x13_complete_before_ms\"\xa3\x01\n" +
 	"\x14SetStudyStateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
@@ -1916,13 +1954,15 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"model_hash\x18\x02 \x01(\fR\tmodelHash\x12\x14\n" +
-	"\x05model\x18\x03 \x01(\fR\x05model\"g\n" +
+	"\x05model\x18\x03 \x01(\fR\x05model\"\x94\x01\n" +
 	"\x11ListRoundsRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"@\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
+	"\x11allows_truncation\x18\x04 \x01(\bR\x10allowsTruncation\"c\n" +
 	"\x12ListRoundsResponse\x12*\n" +
-	"\x06rounds\x18\x01 \x03(\v2\x12.fedfence.v1.RoundR\x06rounds\";\n" +
+	"\x06rounds\x18\x01 \x03(\v2\x12.fedfence.v1.RoundR\x06rounds\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\";\n" +
 	"\x12WatchRoundsRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"]\n" +
 	"\x13WatchRoundsResponse\x12*\n" +
@@ -2076,6 +2116,7 @@ func file_fedfence_v1_study_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
+	file_fedfence_v1_study_service_proto_msgTypes[11].OneofWrappers = []any{}
 	file_fedfence_v1_study_service_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{
 		(*GetStudyRequest_Id)(nil),

@@ -70,7 +70,7 @@ is computed offline, and is printed only if the export verifies.`,
 	cmd.Flags().StringVar(&exportPath, "export", "", "ledger export `file`, for all patients and studies")
 	cmd.MarkFlagsMutuallyExclusive(patient.PatientFlag, "study", "export")
 	cmd.Flags().String("from", "", "start `time` of the period: a date in UTC or an RFC 3339 time (default: the first version)")
-	cmd.Flags().String("to", "", "end `time`, which the period excludes (default: after the latest version)")
+	cmd.Flags().String("to", "", "end `time`, which the period excludes (default: the end of the source)")
 	cmd.Flags().String(command.CredentialFlag, "", "credential `file` (default: the cluster directory's registrar for --patient, and researcher for --study)")
 	return command.AddRemoteFlags(cmd)
 }
@@ -93,9 +93,8 @@ func newStatement(cmd *cobra.Command) (*audit.Statement, error) {
 }
 
 // markStatementEnd must precede the reads, which then show every version from before that time.
-func markStatementEnd(ctx context.Context, exchange *client.Client, statement *audit.Statement) error {
-	now, err := command.FetchLedgerTime(ctx, exchange)
-	statement.CompleteBeforeMs = now.UnixMilli()
+func markStatementEnd(ctx context.Context, exchange *client.Client, statement *audit.Statement) (err error) {
+	statement.CompleteBeforeMs, err = exchange.CommitLedgerTime(ctx)
 	return err
 }
 
@@ -178,6 +177,9 @@ func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
 	}
 	if statement.ToMs == math.MaxInt64 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "The statement ends where its source does: at %s, position %d.\n", end, statement.Position)
+		if count := statement.CountVersionsAtEnd(); count > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Versions published at exactly that time, which the next period pays: %d.\n", count)
+		}
 	}
 	lines := statement.ListLines()
 	if !command.IsJSONRequested(cmd) {

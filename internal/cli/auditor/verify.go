@@ -3,6 +3,7 @@ package auditor
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -36,6 +37,11 @@ model was computed from its manifest's updates.`,
 			earlier, err := display.ReadEarlierDocuments(verifier, earlierPaths)
 			if err != nil {
 				return err
+			}
+			for i, document := range earlier {
+				if document.Receipt != nil && document.Receipt.LacksPatient() {
+					fmt.Fprintf(cmd.ErrOrStderr(), "The last versions in %s are not checked, because it names no patient. Fetch that receipt again.\n", command.UserText(earlierPaths[i]))
+				}
 			}
 			options := audit.ReplayOptions{Earlier: earlier}
 			if statePath != "" {

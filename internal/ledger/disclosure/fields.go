@@ -75,10 +75,10 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	"ListStudiesResponse":     {public: "studies cluster next_id"},
 	"GetStudyResponse":        {public: "study cluster"},
 	"ListTermsResponse":       {public: "terms"},
-	"GetClusterInfoResponse":  {public: "cluster"},
+	"GetClusterInfoResponse":  {public: "cluster complete_before_ms"},
 	"GetVersionResponse":      {public: "version"},
 	"ListVersionsResponse":    {public: "versions"},
-	"ListRoundsResponse":      {public: "rounds"},
+	"ListRoundsResponse":      {public: "rounds is_truncated"},
 	"WatchRoundsResponse":     {public: "rounds position"},
 	// The coordinator has used Round.contributor_estimate for the model's divisor and metadata.
 	"GetModelResponse": {public: "version model_hash model"},

@@ -62,7 +62,7 @@ func (r *Reader) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 		cluster := s.GetClusterInfo(nowMs)
 		a := newAudit(s, patient, token.position, cluster.TimeMs)
 		a.response.Cluster, a.response.ClosureTimeMs, a.response.KeyGeneration = cluster, s.Patient.ClosureTimeMs, s.Patient.KeyGeneration
-		if err := errors.Join(token.state.restoreState(a), a.addRestoreNotice()); err != nil {
+		if err := errors.Join(token.state.restoreState(a), a.addRestoreNotice(), a.rewindAccount(ctx)); err != nil {
 			return nil, err
 		}
 		if len(encodedToken) == 0 {
@@ -267,7 +267,7 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 	switch record.Command.GetKind().(type) {
 	case *fedfencev1.Command_RegistrarRevoke:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
-		if record.Command.GetRegistrarRevoke().GetClosesAccount() {
+		if closesAccount(record) {
 			kind = fedfencev1.RevocationKind_REVOCATION_KIND_ACCOUNT_CLOSURE
 		}
 	case *fedfencev1.Command_RotateKey:

@@ -38,6 +38,10 @@ func (r *Reader) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 		if !consent.IsPublic(study) {
 			content.StudyName = fmt.Sprint(study.GetId())
 		}
+		// A restore names no patient. Any other such record names this one.
+		if event.Study == protocol.AllStudies && position <= reader.RestorePosition {
+			content.PatientId = patient[:]
+		}
 		if event.IsGrant {
 			content.Terms, err = readSignedDocument(reader, study, position)
 		} else {

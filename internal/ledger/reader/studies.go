@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -18,6 +19,23 @@ func (r *Reader) ListRounds(studyID uint32, firstNumber uint64, limit int) ([]*f
 	return readSnapshot(r, nil, func(s *Snapshot) ([]*fedfencev1.Round, error) {
 		return listStudyRows(s, schema.RoundTable, studyID, max(firstNumber, 1), limit, schema.ParseRoundRow)
 	})
+}
+
+// ListRoundsWithin is ListRounds that ends after about maxBytes, and reports whether it did.
+func (r *Reader) ListRoundsWithin(studyID uint32, firstNumber uint64, limit, maxBytes int) (rounds []*fedfencev1.Round, isTruncated bool, err error) {
+	rounds, err = readSnapshot(r, nil, func(s *Snapshot) (list []*fedfencev1.Round, err error) {
+		for sizeBytes := 0; len(list) < limit; sizeBytes += proto.Size(list[len(list)-1]) {
+			if isTruncated = sizeBytes >= maxBytes; isTruncated {
+				break
+			}
+			next, err := listStudyRows(s, schema.RoundTable, studyID, max(firstNumber, 1)+uint64(len(list)), 1, schema.ParseRoundRow)
+			if list = append(list, next...); len(next) == 0 {
+				return list, err
+			}
+		}
+		return list, nil
+	})
+	return rounds, isTruncated, err
 }
 
 // GetVersion returns a version with its manifest, or ErrNotFound. Version 0 is the initial model.

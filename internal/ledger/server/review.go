@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
@@ -24,8 +25,24 @@ func (s studyService) ListTerms(ctx context.Context, request *fedfencev1.ListTer
 	return &fedfencev1.ListTermsResponse{Terms: terms}, err
 }
 
-func (s studyService) GetClusterInfo(_ context.Context, _ *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
-	return &fedfencev1.GetClusterInfoResponse{Cluster: s.getClusterInfo()}, nil
+func (s studyService) GetClusterInfo(ctx context.Context, request *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
+	if !request.GetCommitsTime() {
+		return &fedfencev1.GetClusterInfoResponse{Cluster: s.getClusterInfo()}, nil
+	}
+	getAdmittedCall(ctx).releaseSlot()
+	if err := s.timeCommits.awaitBarrier(ctx, 0, s.commitTime); err != nil {
+		return nil, err
+	}
+	return &fedfencev1.GetClusterInfoResponse{CompleteBeforeMs: new(s.ledger.GetState().TimeMs), Cluster: s.getClusterInfo()}, nil
+}
+
+// timeCommitDelay bounds the rate of the log entries that anyone can cause with commits_time.
+const timeCommitDelay = 50 * time.Millisecond
+
+func (s *server) commitTime() error {
+	time.Sleep(timeCommitDelay)
+	// Closing the replica ends the call.
+	return s.majority.runWhileReachable(context.Background(), s.replica.CommitTime)
 }
 
 func (s *server) getClusterInfo() *fedfencev1.ClusterInfo {

@@ -79,6 +79,7 @@ type server struct {
 	relaySlots   *semaphore.Weighted
 
 	majority        majorityMonitor
+	timeCommits     sharedBarrier
 	nextDelayReport atomic.Pointer[delayReport]
 	// draining ends when the node begins to shut down.
 	draining    context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 const (
 	maxListCount           = 1000
+	maxRoundPageBytes      = 4 << 20
 	maxTermsListCount      = 16
 	watchKeepaliveInterval = 240 * time.Millisecond
 )
@@ -153,11 +155,18 @@ func (s studyService) ListVersions(ctx context.Context, request *fedfencev1.List
 }
 
 func (s studyService) ListRounds(ctx context.Context, request *fedfencev1.ListRoundsRequest) (*fedfencev1.ListRoundsResponse, error) {
-	rounds, err := listPage(ctx, s, request, (*reader.Reader).ListRounds)
+	maxBytes, isTruncated := math.MaxInt, false
+	if request.GetAllowsTruncation() {
+		maxBytes = maxRoundPageBytes
+	}
+	rounds, err := listPage(ctx, s, request, func(r *reader.Reader, studyID uint32, firstNumber uint64, limit int) (rounds []*fedfencev1.Round, err error) {
+		rounds, isTruncated, err = r.ListRoundsWithin(studyID, firstNumber, limit, maxBytes)
+		return rounds, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &fedfencev1.ListRoundsResponse{Rounds: rounds}, nil
+	return &fedfencev1.ListRoundsResponse{Rounds: rounds, IsTruncated: isTruncated}, nil
 }
 
 func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.WatchRoundsRequest, stream *connect.ServerStream[fedfencev1.WatchRoundsResponse]) error {

@@ -62,6 +62,9 @@ func (t *transaction) addCompensationPaid(study *fedfencev1.Study) error {
 	})
 }
 
+// ClearLaterFields reduces the command of a record with format version 1 to what took effect.
+func ClearLaterFields(message *fedfencev1.Command) { clearLaterFields(message.ProtoReflect()) }
+
 // clearLaterFields removes the fields that the initial cluster version lacks. Its replicas
 // store a client's unknown fields without effect, so they must have none here either.
 func clearLaterFields(message protoreflect.Message) {

@@ -22,6 +22,8 @@ func TestEachStatementWithAVietnameseTitleHasAByteOrderMark(t *testing.T) {
 	require.NoError(t, err)
 	e.createStudyWithTerms(e.Researcher, "study", p.terms)
 	e.startLoad(new(eventLog), []*patient{p}, nil)
+	// The statement of an export ends before the time of its last record.
+	e.waitForNewVersion()
 	e.waitForNewVersion()
 	for _, source := range []string{"--study=study", "--patient=" + p.id.String(), "--export=" + e.saveOutput("ledger", "export")} {
 		require.Regexp(t, "^\uFEFFpatient_id,.*\n.*,"+title+",", clustertest.RequireOutput(t, e.Directory, "statement", source))

@@ -62,6 +62,7 @@ func TestAmendedAndCorrectedStudyPassesEveryAudit(t *testing.T) {
 	require.Equal(t, e.getModel(1), restored.getModel(rollback))
 	require.EqualValues(t, 1, restored.getStudy().GetExcludedPatientCount())
 	require.Regexp(t, "Not publishing: +The ledger was restored", clustertest.RequireOutput(t, restored.Directory, "study", "show", "study"))
+	restored.enrollPatients(1) // The statement of an export ends before the time of its last record.
 	clustertest.RequireOutput(t, restored.Directory, "ledger", "export", "-o", directory+"/export")
 	for _, source := range []string{"--study=study", "--export=" + directory + "/export"} {
 		statement := clustertest.RequireJSON[struct{ Totals map[string]uint64 }](t, restored.Directory, "statement", source)

@@ -1,0 +1,17 @@
+package replica
+
+import (
+	"context"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+)
+
+// CommitTime commits an entry without commands, which only advances ledger time.
+// It returns once the local ledger has applied it.
+func (r *Replica) CommitTime(ctx context.Context) error {
+	proposal := &peerv1.Proposal{Priority: peerv1.Priority_PRIORITY_CONSENT}
+	if _, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}}); err != nil {
+		return err
+	}
+	return r.ReadBarrier(ctx)
+}

@@ -1,0 +1,9 @@
+# Later audit pages showed a later key generation and closure
+
+- **Status:** fixed
+- **Found by:** the independent tester of the auditor's tools, a model.
+- **Symptom:** A second page had the first page's position, but the current key generation and closure.
+- **Cause:** Both came from the current state.
+- **Fix:** A later page undoes the rotations and the closure that follow its position. The first page reads all from one snapshot.
+- **Test:** `TestLaterAuditPageHasKeyGenerationAndClosureOfTheFirst` failed without the fix.
+- **Cost:** A later page of such an account reads the patient's later events. A closure that is repeated within one millisecond, around the first page, is missing from later pages.
