@@ -31,6 +31,10 @@ type ReplicaStatus struct {
 	Term           uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Position       uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	ClockConfirmed bool   `protobuf:"varint,6,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	// How far ledger time is ahead of the confirmed clock, if by more than 250 ms.
+	TimeAheadMs int64 `protobuf:"varint,80,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
+	// The replica has applied none of its pending entries for 10 s, because its own disk or that of a needed voter is stalled.
+	Stalled bool `protobuf:"varint,81,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// What a recovering replica waits for.
 	RecoveryState string `protobuf:"bytes,7,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
 	// The cluster version that the replica has applied, and the highest that its build supports.
@@ -135,6 +139,20 @@ func (x *ReplicaStatus) GetPosition() uint64 {
 func (x *ReplicaStatus) GetClockConfirmed() bool {
 	if x != nil {
 		return x.ClockConfirmed
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetTimeAheadMs() int64 {
+	if x != nil {
+		return x.TimeAheadMs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -1065,14 +1083,16 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\x87\b\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xc5\b\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
-	"\x0fclock_confirmed\x18\x06 \x01(\bR\x0eclockConfirmed\x12%\n" +
+	"\x0fclock_confirmed\x18\x06 \x01(\bR\x0eclockConfirmed\x12\"\n" +
+	"\rtime_ahead_ms\x18P \x01(\x03R\vtimeAheadMs\x12\x18\n" +
+	"\astalled\x18Q \x01(\bR\astalled\x12%\n" +
 	"\x0erecovery_state\x18\a \x01(\tR\rrecoveryState\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x12%\n" +

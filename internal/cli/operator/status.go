@@ -129,7 +129,7 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
 	}
 	if status.GetServing() {
-		record.Detail = cmp.Or(record.Detail, command.UserText(describeMissingHistory(status)))
+		record.Detail = cmp.Or(record.Detail, command.UserText(describeDelay(status)), command.UserText(describeMissingHistory(status)))
 		record.Recovered = !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
 			return member.GetRaftId() == status.GetMember().GetRaftId() && (member.GetVoter() || protocol.IsGateway(server.Name))
 		})
@@ -153,6 +153,16 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 		record.State = "follower"
 	}
 	return record
+}
+
+func describeDelay(status *fedfencev1.ReplicaStatus) string {
+	switch {
+	case status.GetStalled():
+		return "applies no writes: its own disk, or that of a needed voter, is stalled"
+	case status.GetTimeAheadMs() > 0:
+		return fmt.Sprintf("ledger time is %v ahead of the clocks, and advances more slowly until they catch up", time.Duration(status.GetTimeAheadMs())*time.Millisecond)
+	}
+	return ""
 }
 
 // listAggregatorRecords lists the cluster file's aggregators, then any others that the leader heard from.

@@ -39,6 +39,7 @@ func newMetrics(r *Replica) (*metrics, error) {
 		newGauge("diverged_members", "Reachable members whose Merkle root differs from this replica's.", func(s *v1.ReplicaStatus) float64 { return float64(len(s.DivergedMembers)) }),
 		newGauge("serving", "1 if recovery is complete.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Serving) }),
 		newGauge("leader", "1 if this replica leads.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Leader == s.Member.Name) }),
+		newGauge("time_ahead_seconds", "How far ledger time is ahead of the confirmed clock.", func(s *v1.ReplicaStatus) float64 { return float64(s.TimeAheadMs) / 1000 }),
 		newGauge("clock_confirmed", "1 if a majority agrees on the time.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.ClockConfirmed) }),
 	} {
 		if err := r.config.Metrics.Register(collector); err != nil {

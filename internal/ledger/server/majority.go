@@ -14,8 +14,8 @@ const (
 	maxIdleQueueDelay = 50 * time.Millisecond
 )
 
-// majorityMonitor ends the calls for which the replica has had no leader for quorumTimeout.
-// A leader without a majority steps down, so load alone never ends one.
+// majorityMonitor ends the calls for which the replica has had no leader, or has been stalled, for quorumTimeout.
+// A leader without a majority steps down, and a busy replica still applies entries, so load alone never ends one.
 type majorityMonitor struct {
 	mutex sync.Mutex
 	// leaderlessTimes has a key for each call in progress.

@@ -75,7 +75,8 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	go s.majority.runUntilDone(serving, func() bool {
-		return s.replica.GetStatus().GetLeader() != "" || s.replica.GetQueueDelay() > maxIdleQueueDelay
+		status := s.replica.GetStatus()
+		return status.GetLeader() != "" && !status.GetStalled() || s.replica.GetQueueDelay() > maxIdleQueueDelay
 	})
 	httpServer, err := s.newHTTPServer(serving, config)
 	if err != nil {
@@ -158,6 +159,8 @@ func (s *server) checkReadiness() error {
 		return fmt.Errorf("replica is recovering: %s", status.GetRecoveryState())
 	case status.GetLeader() == "":
 		return errNoLeader
+	case status.GetStalled():
+		return errors.New("replica applies no writes: its own disk, or that of a needed voter, is stalled")
 	}
 	return nil
 }

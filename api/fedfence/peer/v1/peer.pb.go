@@ -246,6 +246,8 @@ type Probe struct {
 	EchoBootId      uint64 `protobuf:"fixed64,5,opt,name=echo_boot_id,json=echoBootId,proto3" json:"echo_boot_id,omitempty"`
 	EchoMonotonicNs int64  `protobuf:"varint,6,opt,name=echo_monotonic_ns,json=echoMonotonicNs,proto3" json:"echo_monotonic_ns,omitempty"`
 	EchoDelayNs     int64  `protobuf:"varint,7,opt,name=echo_delay_ns,json=echoDelayNs,proto3" json:"echo_delay_ns,omitempty"`
+	// The round trip to the recipient without queues, as the sender estimates it, or 0.
+	BaseRoundTripNs int64 `protobuf:"varint,82,opt,name=base_round_trip_ns,json=baseRoundTripNs,proto3" json:"base_round_trip_ns,omitempty"`
 	// Replicas from which the sender recently received a frame without a relay.
 	DirectSenders []string `protobuf:"bytes,8,rep,name=direct_senders,json=directSenders,proto3" json:"direct_senders,omitempty"`
 	// 0 on an empty disk.
@@ -364,6 +366,13 @@ func (x *Probe) GetEchoMonotonicNs() int64 {
 func (x *Probe) GetEchoDelayNs() int64 {
 	if x != nil {
 		return x.EchoDelayNs
+	}
+	return 0
+}
+
+func (x *Probe) GetBaseRoundTripNs() int64 {
+	if x != nil {
+		return x.BaseRoundTripNs
 	}
 	return 0
 }
@@ -1409,7 +1418,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\t\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd6\t\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1419,7 +1428,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\fecho_boot_id\x18\x05 \x01(\x06R\n" +
 	"echoBootId\x12*\n" +
 	"\x11echo_monotonic_ns\x18\x06 \x01(\x03R\x0fechoMonotonicNs\x12\"\n" +
-	"\recho_delay_ns\x18\a \x01(\x03R\vechoDelayNs\x12%\n" +
+	"\recho_delay_ns\x18\a \x01(\x03R\vechoDelayNs\x12+\n" +
+	"\x12base_round_trip_ns\x18R \x01(\x03R\x0fbaseRoundTripNs\x12%\n" +
 	"\x0edirect_senders\x18\b \x03(\tR\rdirectSenders\x12\x17\n" +
 	"\araft_id\x18\t \x01(\x04R\x06raftId\x12\x16\n" +
 	"\x06active\x18\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -14,6 +15,10 @@ const (
 	maxClockOffset = consent.MaxClockOffsetMs * time.Millisecond
 	// A sample, and then a confirmation, are each extended by monotonic time for at most clockTimeout.
 	clockTimeout = 5 * time.Second
+	// An idle leader stores ledger time in an entry every storedTimeIntervalMs.
+	storedTimeIntervalMs = 5000
+	// Ledger time that is ahead of the clocks advances at slowRatePercent of their rate, so rounds still end while they catch up.
+	slowRatePercent = 90
 )
 
 // clockSample is a wall clock, expressed as the Unix time in ms at local monotonic time 0.
@@ -23,12 +28,20 @@ type clockSample struct {
 	validUntil    time.Duration
 }
 
+// ledgerClock is the last sample that a majority confirmed, and the ledger time at the monotonic time floorAt.
+type ledgerClock struct {
+	clockSample
+	floorMs int64
+	floorAt time.Duration
+}
+
 // sampleClock reads the peer's wall clock from a probe that completes a round trip.
 func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe, roundTrip time.Duration) {
-	if roundTrip > maxClockOffset {
+	oneWay, previous := roundTrip/2, origin.clockSample
+	// A probe that a queue has delayed does not replace a more exact sample.
+	if oneWay > maxClockOffset || roundTrip > maxClockOffset && c.now < previous.validUntil && previous.uncertaintyMs < oneWay.Milliseconds() {
 		return
 	}
-	oneWay := roundTrip / 2
 	origin.clockSample = clockSample{
 		originMs:      probe.WallTimeMs - (c.now - oneWay).Milliseconds(),
 		uncertaintyMs: oneWay.Milliseconds(),
@@ -41,13 +54,17 @@ func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe, roundTrip time.Dur
 
 // updateClock adopts the most central sample that as many replicas as make a majority agree with.
 func (c *Core) updateClock() {
-	// Gateways may outnumber the voters, so their clocks do not count.
+	// A recovering replica may have an outdated membership, whose majority proves nothing.
+	if c.IsServing() {
+		c.clock.floorMs, _ = c.GetLedgerTime()
+	}
+	c.clock.floorAt = c.now
 	var samples []clockSample
-	if !protocol.IsGateway(c.name) {
+	if hasClock(c.latestMembership.findByName(c.name)) {
 		samples = append(samples, clockSample{originMs: c.wallTimeMs - c.now.Milliseconds()})
 	}
 	for _, p := range c.peers {
-		if c.now < p.clockSample.validUntil && c.latestMembership.findByName(p.name) != nil && !protocol.IsGateway(p.name) {
+		if c.now < p.clockSample.validUntil && hasClock(c.latestMembership.findByName(p.name)) {
 			samples = append(samples, p.clockSample)
 		}
 	}
@@ -55,8 +72,8 @@ func (c *Core) updateClock() {
 	for rank := range samples {
 		// Visit the median first, then its neighbors on alternating sides.
 		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
-		if len(c.latestMembership.members) > 0 && countAgreeingSamples(samples, index) >= c.getClockQuorum() {
-			c.clock = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
+		if countAgreeingSamples(samples, index) >= c.getClockQuorum() {
+			c.clock.clockSample = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
 			return
 		}
 	}
@@ -65,7 +82,18 @@ func (c *Core) updateClock() {
 // getClockQuorum counts learners too: replicas that rejoin after losing their disks
 // leave fewer voters, among which a minority of wrong clocks could be a majority.
 func (c *Core) getClockQuorum() int {
-	return max(c.latestMembership.getQuorum(), (c.latestMembership.countVotingMembers()+1)/2)
+	count := 0
+	for _, member := range c.latestMembership.members {
+		if hasClock(member) {
+			count++
+		}
+	}
+	return count/2 + 1
+}
+
+// hasClock excludes a learner that has never started, and gateways, which may outnumber the voters.
+func hasClock(member *v1.Member) bool {
+	return member.GetVoter() || member.GetIncarnation() != 0 && !protocol.IsGateway(member.Name)
 }
 
 func countAgreeingSamples(samples []clockSample, index int) int {
@@ -79,12 +107,31 @@ func countAgreeingSamples(samples []clockSample, index int) int {
 	return count
 }
 
-// GetLedgerTime returns the time that an entry proposed now would get. Without a
-// confirmed clock that is the unchanged time of the ledger.
+// GetLedgerTime returns the time that an entry proposed now would get. It never decreases, and stops when the confirmation ends.
 func (c *Core) GetLedgerTime() (timeMs int64, confirmed bool) {
-	timeMs = c.config.Ledger.GetState().TimeMs
-	if c.now >= c.clock.validUntil {
-		return timeMs, false
+	end := min(c.now, c.clock.validUntil)
+	slowTimeMs := c.clock.floorMs + max(0, (end/100*slowRatePercent).Milliseconds()-(c.clock.floorAt/100*slowRatePercent).Milliseconds())
+	return max(c.config.Ledger.GetState().TimeMs, slowTimeMs, c.clock.originMs+end.Milliseconds()), c.now < c.clock.validUntil
+}
+
+// getTimeAheadMs returns how far ledger time is ahead of the confirmed clock, or 0 within maxClockOffset.
+func (c *Core) getTimeAheadMs() int64 {
+	timeMs, confirmed := c.GetLedgerTime()
+	if aheadMs := timeMs - c.clock.originMs - c.now.Milliseconds(); confirmed && aheadMs > consent.MaxClockOffsetMs {
+		return aheadMs
 	}
-	return max(timeMs, c.clock.originMs+c.now.Milliseconds()), true
+	return 0
+}
+
+// storeLedgerTime lets the time that reads have reported outlast restarts. Once it has stopped, later records get that time.
+func (c *Core) storeLedgerTime() {
+	l := c.leadership
+	timeMs, confirmed := c.GetLedgerTime()
+	unstoredMs := timeMs - max(l.proposedTimeMs, c.config.Ledger.GetState().TimeMs)
+	isDue := unstoredMs >= storedTimeIntervalMs || unstoredMs > 0 && !confirmed
+	// A pending batch has a time of its own, unless the clock has stopped.
+	isIdle := !confirmed || c.applies.appliedIndex == c.log.getLastEntry().Index
+	if isDue && isIdle && c.IsServing() && !c.isMembershipChanging() && c.node.Propose(mustMarshalMessage(&peerv1.Batch{TimeMs: timeMs})) == nil {
+		l.proposedTimeMs = timeMs
+	}
 }

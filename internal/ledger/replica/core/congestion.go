@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,8 +21,6 @@ const (
 	peakDecayDivisor = 10
 	// It loses one in idleDecayDivisor in each tick without a sample, so it then halves in 9 s.
 	idleDecayDivisor = 256
-	// maxInitialRoundTrip bounds the first estimate of the base round trip, because a replica may start on a congested link.
-	maxInitialRoundTrip = 50 * time.Millisecond
 	// baseRoundTripDrift is added with each sample, so that a longer route stops counting as a queue.
 	baseRoundTripDrift = 50 * time.Microsecond
 	maxSampleInterval  = 2 * probeIntervalTicks * TickInterval
@@ -43,9 +42,10 @@ type delayEstimator struct {
 	hasNewSample                bool
 }
 
-func (e *delayEstimator) addSample(roundTrip, now time.Duration) {
+// addSample starts from the peer's estimate of the base round trip, if it has one, because a replica may start on a congested link.
+func (e *delayEstimator) addSample(roundTrip, peerBaseRoundTrip, now time.Duration) {
 	if e.sampledAt == 0 {
-		e.baseRoundTrip = maxInitialRoundTrip
+		e.baseRoundTrip = cmp.Or(peerBaseRoundTrip, roundTrip)
 	}
 	e.baseRoundTrip = min(e.baseRoundTrip+baseRoundTripDrift, roundTrip)
 	e.latest, e.sampledAt, e.hasNewSample = roundTrip-e.baseRoundTrip, now, true

@@ -143,7 +143,7 @@ type Core struct {
 	peers      []*peer
 	congestion Congestion
 	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
-	clock    clockSample
+	clock    ledgerClock
 	roots    rootCheck
 	requests requestTable
 	output   Output
@@ -283,6 +283,8 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 		Term:              c.log.hardState.GetTerm(),
 		Position:          state.Position,
 		ClockConfirmed:    clockConfirmed,
+		TimeAheadMs:       c.getTimeAheadMs(),
+		Stalled:           c.isStalled(),
 		RecoveryState:     c.recovery.description,
 		ClusterVersion:    state.ClusterVersion,
 		MaxClusterVersion: c.config.MaxClusterVersion,

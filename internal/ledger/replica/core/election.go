@@ -25,6 +25,22 @@ type election struct {
 func (c *Core) resetElectionTimer(minTicks int) {
 	backoff := min(max(c.election.attemptCount-1, 1), maxElectionBackoff)
 	c.election.remainingTicks = backoff * (minTicks + c.config.Random.IntN(electionRangeTicks))
+	// Distant candidates hear of each other late, so their further attempts must be longer, and further apart.
+	if isRetry := c.election.attemptCount > 0 || minTicks == minPreVoteRetryTicks; isRetry {
+		if ticks := c.getMaxRoundTripTicks(); ticks > 0 {
+			c.election.remainingTicks += ticks + c.config.Random.IntN(4*ticks)
+		}
+	}
+}
+
+// getMaxRoundTripTicks returns the base round trip to the most distant reachable voter, in whole ticks.
+func (c *Core) getMaxRoundTripTicks() (ticks int) {
+	for _, member := range c.membership.members {
+		if p := c.findPeer(member.Name); member.Voter && c.getFreshStatus(p) != nil {
+			ticks = max(ticks, int(p.delay.baseRoundTrip/TickInterval))
+		}
+	}
+	return ticks
 }
 
 func (c *Core) observeLeader() {
@@ -45,6 +61,7 @@ func (c *Core) tickRaft() {
 			return
 		}
 		c.tickLeadership()
+		c.storeLedgerTime()
 		c.tickHeartbeats(advancesTimeouts)
 		return
 	}

@@ -40,6 +40,7 @@ type leadership struct {
 	// Index of the membership for which a successor has been proposed.
 	replacedMembershipIndex uint64
 	acknowledged            map[uint64]acknowledgement
+	proposedTimeMs          int64
 	proposedVersion         uint32
 
 	// transferCounts has the transfers that were started to each Raft ID.

@@ -16,6 +16,7 @@ func (c *Core) sendProbe(recipient *peer) {
 	probe := c.newProbe()
 	probe.RecipientIncarnation, probe.RecipientAppliedIndex = recipient.incarnation, recipient.appliedIndex
 	probe.WriteSlow, probe.ReadyForElection = c.isWriteSlow(), c.isReadyForElection()
+	probe.BaseRoundTripNs = int64(recipient.delay.baseRoundTrip)
 	probe.Root, probe.EchoRoot = c.roots.root, recipient.echoRoot
 	if last := recipient.lastProbe; last != nil {
 		probe.EchoBootId, probe.EchoMonotonicNs, probe.EchoDelayNs = last.BootId, last.MonotonicNs, int64(c.now-recipient.lastProbeAt)
@@ -45,7 +46,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,
-		LastEntry:         c.log.getLastEntry(),
+		LastEntry:         c.getReportedLastEntry(),
 		AppliedIndex:      c.applies.appliedIndex,
 		KnownIndex:        c.recovery.knownIndex,
 		KnownPosition:     c.recovery.knownPosition,
@@ -80,7 +81,7 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 	if probe.EchoBootId == c.bootID {
 		origin.status = probe
 		roundTrip := max(c.now-time.Duration(probe.EchoMonotonicNs+probe.EchoDelayNs), 0)
-		origin.delay.addSample(roundTrip, c.now)
+		origin.delay.addSample(roundTrip, time.Duration(probe.BaseRoundTripNs), c.now)
 		c.sampleClock(origin, probe, roundTrip)
 	}
 	// The answer to a leader shares an envelope with the response to its heartbeat.

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
@@ -39,8 +40,23 @@ func (c *Core) tickDiskProgress() {
 
 func (c *Core) isWriteSlow() bool { return c.diskProgress.writeTicks >= slowWriteTicks }
 
-// IsStalled reports whether this replica's disk, or the lack of a majority that can append, has stopped its ledger.
-func (c *Core) IsStalled() bool { return c.diskProgress.unappliedTicks >= stallTicks }
+// isStalled reports whether this replica's disk, or the lack of a majority that can append, has stopped its ledger.
+func (c *Core) isStalled() bool { return c.IsServing() && c.diskProgress.unappliedTicks >= stallTicks }
+
+// getReportedLastEntry leaves out the uncommitted entries of a slow write. This replica has not acknowledged
+// them and cannot be elected, so a cold start that required them of a candidate would wait for its disk.
+func (c *Core) getReportedLastEntry() *peerv1.EntryID {
+	if !c.isWriteSlow() {
+		return c.log.getLastEntry()
+	}
+	index := c.log.getLastEntry().Index
+	for _, pending := range []*write{c.writes.inFlight, c.writes.next} {
+		if pending != nil && len(pending.record.Entries) > 0 {
+			index = min(index, pending.record.Entries[0].Index-1)
+		}
+	}
+	return c.log.getEntryID(max(index, c.log.hardState.Commit))
+}
 
 // isQuorumWriting reports whether every quorum of the reachable voters includes one with a slow write. Its vote
 // or acknowledgement follows that write, so a timeout would only discard the answer and cause another write.

@@ -116,9 +116,12 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 
 func TestWritesCommitAtUnchangedTimeWithoutClockMajority(t *testing.T) {
 	s := newSimulation(t, 1, 3)
-	timeMs := s.commitCommand(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs
+	faultTimeMs := s.commitCommand(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs
 	s.Replicas[0].ClockOffset, s.Replicas[1].ClockOffset = time.Hour, -time.Hour
 	s.RunFor(11 * time.Second)
+	timeMs := s.readClock(s.Replicas[0]).TimeMs
+	require.InDelta(t, faultTimeMs, timeMs, 10_000, "ledger time stops within 10 s")
+	s.RunFor(time.Minute)
 	require.Equal(t, timeMs, s.commitCommand(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs)
 	require.False(t, s.callReplica(s.Replicas[0], newHeartbeat(new(v1.HeartbeatRequest))).Heartbeat.ClockConfirmed)
 }

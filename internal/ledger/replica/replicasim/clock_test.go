@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 )
 
 func TestTwoWrongClocksOfFiveAreOutvotedWhileTwoReplicasRejoin(t *testing.T) {
@@ -27,5 +30,80 @@ func TestTwoWrongClocksOfFiveAreOutvotedWhileTwoReplicasRejoin(t *testing.T) {
 		s.RunFor(15 * time.Second)
 		record := s.commitCommand(s.Replicas[2], s.newEnrollment(s.newID()))
 		require.LessOrEqual(t, record.TimeMs, s.GetTrueTimeMs()+consent.MaxClockOffsetMs)
+	})
+}
+
+func (s *simulation) readClock(replica *replicasim.Replica) *v1.HeartbeatResponse {
+	s.t.Helper()
+	return s.callReplica(replica, newHeartbeat(new(v1.HeartbeatRequest))).Heartbeat
+}
+
+func TestHalfOfTheClocksDoNotSetLedgerTime(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+			learner := s.AddReplica()
+			learner.ModelsMissing = true
+			s.callReplica(s.Replicas[0], &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: &v1.Member{Name: learner.Name, Address: learner.Address}}})
+			s.Replicas[1].CrashProcess()
+			s.RunFor(15 * time.Second)
+			require.True(t, s.readClock(s.Replicas[0]).ClockConfirmed, "a learner that never started has no clock")
+			learner.ClockOffset = offset
+			learner.StartProcess()
+			s.RunFor(time.Second)
+			s.Replicas[2].ClockOffset = offset
+			s.RunFor(15 * time.Second)
+			clock := s.readClock(s.Replicas[0])
+			require.False(t, clock.ClockConfirmed)
+			require.Less(t, clock.TimeMs, s.GetTrueTimeMs())
+		})
+	}
+}
+
+func TestLedgerTimeDoesNotDecreaseWithoutClockMajority(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		s.Replicas[1].ClockOffset = time.Second
+		s.RunFor(30 * time.Second)
+		s.Replicas[2].CrashProcess()
+		previous := s.readClock(s.Replicas[0])
+		for i := range 30 {
+			if s.RunFor(500 * time.Millisecond); i == 25 {
+				restartProcess(s.Replicas[0])
+				restartProcess(s.Replicas[1])
+			}
+			clock := s.readClock(s.Replicas[0])
+			require.GreaterOrEqual(t, clock.TimeMs, previous.TimeMs)
+			previous = clock
+		}
+		require.False(t, previous.ClockConfirmed)
+	})
+}
+
+func TestDistantReplicasConfirmTheClock(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		s.Network.MinDelay = 200 * time.Millisecond
+		s.RunFor(30 * time.Second)
+		require.True(t, s.readClock(s.Replicas[0]).ClockConfirmed)
+		s.startRead(s.Replicas[0])
+		s.RunFor(requestTimeout)
+	})
+}
+
+func TestLedgerTimeThatIsAheadAdvancesAndConverges(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		const offset = 10 * time.Second
+		s.Replicas[0].ClockOffset, s.Replicas[1].ClockOffset = offset, offset
+		s.RunFor(time.Second)
+		for _, replica := range s.Replicas {
+			replica.ClockOffset = 0
+			restartProcess(replica)
+		}
+		s.waitUntilHealthy()
+		startTimeMs := s.readClock(s.Replicas[0]).TimeMs
+		s.RunFor(2 * time.Second)
+		require.InDelta(t, 1800, s.readClock(s.Replicas[0]).TimeMs-startTimeMs, 50)
+		require.Greater(t, s.Replicas[0].GetStatus().TimeAheadMs, offset.Milliseconds()/2)
+		s.RunFor(10 * offset)
+		require.InDelta(t, s.GetTrueTimeMs(), s.readClock(s.Replicas[0]).TimeMs, 20)
+		require.Zero(t, s.Replicas[0].GetStatus().TimeAheadMs)
 	})
 }

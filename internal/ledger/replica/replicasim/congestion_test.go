@@ -66,3 +66,21 @@ func TestDelayedProposalEntersTheLogOnce(t *testing.T) {
 		require.EqualValues(t, writeCount, replicas[0].GetLedger().GetState().AppliedIndex-firstIndex)
 	})
 }
+
+func TestDistanceDelaysNoElection(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		s.Network.MinDelay = 100 * time.Millisecond
+		for _, replica := range s.Replicas {
+			restartProcess(replica)
+		}
+		s.waitUntilHealthy()
+		restartProcess(s.listByRole()[1])
+		s.RunFor(15 * time.Second)
+		replicas := s.listByRole()
+		replicas[0].CrashProcess()
+		s.waitUntil(450*time.Millisecond+s.Network.MinDelay, func() bool {
+			return replicas[1].GetStatus().Leader == "" && replicas[2].GetStatus().Leader == ""
+		})
+		s.enrollPatients(replicas[1], 1)
+	})
+}

@@ -76,7 +76,9 @@ func TestOldCopyBesideStalledFollowerDoesNotCountTowardMajority(t *testing.T) {
 				s.RunFor(time.Second)
 				restore(b, image)
 				b.StartProcess()
+				require.False(s.t, a.GetStatus().Stalled)
 				s.requireNoWrite(a, b, c)
+				require.True(s.t, a.GetStatus().Stalled && c.GetStatus().Stalled)
 				a.CrashProcess()
 				restartProcess(c)
 				c.DiskStalled = false
@@ -125,6 +127,20 @@ func TestStalledLeaderTriesAnotherSuccessor(t *testing.T) {
 			s.waitUntil(2*time.Second, result.isAnswered)
 		})
 	}
+}
+
+func TestEntryThatOnlyAStalledLeaderHasInMemoryBlocksNoElection(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.enrollPatients(replicas[0], 3)
+		replicas[0].DiskStalled = true
+		for _, follower := range replicas[1:] {
+			restartProcess(follower)
+		}
+		s.startWrite(replicas[0], s.newEnrollment(s.newID()))
+		s.requireWriteWithin(3*time.Second, replicas[1])
+		s.checkHistory(replicas[1:]...)
+	})
 }
 
 func TestStalledReplicaGetsNoRepeatedAppends(t *testing.T) {
