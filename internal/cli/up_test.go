@@ -94,3 +94,13 @@ func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
 	require.Contains(t, runBinary("patient", "invite"), "http://"+portalAddress+"/#code=")
 	interrupt()
 }
+
+func TestUpStartsWithAReplicaThatIsNoMember(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv(command.ClusterVariable, directory)
+	addresses := clustertest.ReserveAddresses(t, 4)
+	clustertest.RequireOutput(t, directory, "init", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
+	clustertest.RequireOutput(t, directory, "init", "add", "ledger", addresses[3])
+	_, interrupt := startUpCommand(t, clustertest.BuildBinary(t))
+	interrupt()
+}

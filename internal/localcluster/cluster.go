@@ -45,6 +45,8 @@ type Options struct {
 	// RestartOnExit restarts a node that exits unexpectedly after StartNodes has
 	// returned, instead of reporting the exit through GetError.
 	RestartOnExit bool
+	// AllowsNonMembers counts a replica as ready if it was removed, or has not been added yet.
+	AllowsNonMembers bool
 	// OnRestart, if set, receives the description of each exit that RestartOnExit handles.
 	OnRestart func(name string, exit error)
 	// LedgerArguments and AggregatorArguments are appended to the nodes' command lines.

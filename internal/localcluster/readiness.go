@@ -90,7 +90,8 @@ func (s *supervisor) probeReadiness(ctx context.Context, client *http.Client) er
 	}
 	defer response.Body.Close()
 	reason, err := io.ReadAll(io.LimitReader(response.Body, maxProbeReplyBytes))
-	if err == nil && response.StatusCode != http.StatusOK {
+	isExempt := s.cluster.options.AllowsNonMembers && bytes.Contains(reason, []byte("waiting to be added"))
+	if err == nil && response.StatusCode != http.StatusOK && !isExempt {
 		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
 	}
 	return err

@@ -110,6 +110,95 @@ func (x *ExportRecordsResponse) GetRecords() [][]byte {
 	return nil
 }
 
+type ExportSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of a segment. Empty selects a ZIP file of the live state, after a linearizable read.
+	SegmentHash   []byte `protobuf:"bytes,1,opt,name=segment_hash,json=segmentHash,proto3" json:"segment_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportSnapshotRequest) Reset() {
+	*x = ExportSnapshotRequest{}
+	mi := &file_fedfence_v1_auditor_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportSnapshotRequest) ProtoMessage() {}
+
+func (x *ExportSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_auditor_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ExportSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_auditor_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExportSnapshotRequest) GetSegmentHash() []byte {
+	if x != nil {
+		return x.SegmentHash
+	}
+	return nil
+}
+
+type ExportSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportSnapshotResponse) Reset() {
+	*x = ExportSnapshotResponse{}
+	mi := &file_fedfence_v1_auditor_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportSnapshotResponse) ProtoMessage() {}
+
+func (x *ExportSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_auditor_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ExportSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_auditor_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExportSnapshotResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_fedfence_v1_auditor_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_auditor_service_proto_rawDesc = "" +
@@ -118,9 +207,14 @@ const file_fedfence_v1_auditor_service_proto_rawDesc = "" +
 	"\x14ExportRecordsRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"1\n" +
 	"\x15ExportRecordsResponse\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords2j\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\":\n" +
+	"\x15ExportSnapshotRequest\x12!\n" +
+	"\fsegment_hash\x18\x01 \x01(\fR\vsegmentHash\",\n" +
+	"\x16ExportSnapshotResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xc7\x01\n" +
 	"\x0eAuditorService\x12X\n" +
-	"\rExportRecords\x12!.fedfence.v1.ExportRecordsRequest\x1a\".fedfence.v1.ExportRecordsResponse0\x01B\xb8\x01\n" +
+	"\rExportRecords\x12!.fedfence.v1.ExportRecordsRequest\x1a\".fedfence.v1.ExportRecordsResponse0\x01\x12[\n" +
+	"\x0eExportSnapshot\x12\".fedfence.v1.ExportSnapshotRequest\x1a#.fedfence.v1.ExportSnapshotResponse0\x01B\xb8\x01\n" +
 	"\x0fcom.fedfence.v1B\x13AuditorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -135,16 +229,20 @@ func file_fedfence_v1_auditor_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_auditor_service_proto_rawDescData
 }
 
-var file_fedfence_v1_auditor_service_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fedfence_v1_auditor_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedfence_v1_auditor_service_proto_goTypes = []any{
-	(*ExportRecordsRequest)(nil),  // 0: fedfence.v1.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil), // 1: fedfence.v1.ExportRecordsResponse
+	(*ExportRecordsRequest)(nil),   // 0: fedfence.v1.ExportRecordsRequest
+	(*ExportRecordsResponse)(nil),  // 1: fedfence.v1.ExportRecordsResponse
+	(*ExportSnapshotRequest)(nil),  // 2: fedfence.v1.ExportSnapshotRequest
+	(*ExportSnapshotResponse)(nil), // 3: fedfence.v1.ExportSnapshotResponse
 }
 var file_fedfence_v1_auditor_service_proto_depIdxs = []int32{
 	0, // 0: fedfence.v1.AuditorService.ExportRecords:input_type -> fedfence.v1.ExportRecordsRequest
-	1, // 1: fedfence.v1.AuditorService.ExportRecords:output_type -> fedfence.v1.ExportRecordsResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: fedfence.v1.AuditorService.ExportSnapshot:input_type -> fedfence.v1.ExportSnapshotRequest
+	1, // 2: fedfence.v1.AuditorService.ExportRecords:output_type -> fedfence.v1.ExportRecordsResponse
+	3, // 3: fedfence.v1.AuditorService.ExportSnapshot:output_type -> fedfence.v1.ExportSnapshotResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -161,7 +259,7 @@ func file_fedfence_v1_auditor_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_auditor_service_proto_rawDesc), len(file_fedfence_v1_auditor_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

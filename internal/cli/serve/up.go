@@ -19,7 +19,7 @@ import (
 )
 
 func NewUpCommand() *cobra.Command {
-	options := localcluster.Options{RestartOnExit: true}
+	options := localcluster.Options{RestartOnExit: true, AllowsNonMembers: true}
 	var startTimeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "up",

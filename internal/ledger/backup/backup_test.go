@@ -125,6 +125,8 @@ func TestSurvivorWithOtherCommittedRecordsIsRefused(t *testing.T) {
 
 // memorySource is a running cluster.
 type memorySource struct {
+	// source is nil, because no record is lost.
+	source
 	records []*fedfencev1.Record
 	// models maps a version of study 1 to its model.
 	models map[uint64]string

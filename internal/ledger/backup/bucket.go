@@ -29,6 +29,11 @@ func ExtendFromBucket(ctx context.Context, directory, settingsPath string, start
 	}
 	var copyErr error
 	manifest, err = updateManifest(directory, manifest.Cluster, func(m *Manifest) error {
+		index, err := m.Snapshot.loadIndex(directory)
+		if keys = index.ArchiveKeys; err != nil {
+			return err
+		}
+		previousSnapshot := m.Snapshot
 		models, err := m.scanRecords(ctx, directory, startStage, func(records []*fedfencev1.Record) error {
 			for _, record := range records {
 				if key := record.GetCommand().GetAddArchiveKey(); key != nil {
@@ -37,6 +42,14 @@ func ExtendFromBucket(ctx context.Context, directory, settingsPath string, start
 			}
 			return nil
 		})
+		if err == nil {
+			err = m.recoverSegments(ctx, directory, func(ctx context.Context, reference segment.Reference) ([]byte, error) {
+				return objects.ReadObject(ctx, reference.Hash)
+			})
+		}
+		if err == nil && m.Snapshot != previousSnapshot {
+			models, err = m.listModels(ctx, directory, startStage)
+		}
 		if err != nil {
 			return err
 		}

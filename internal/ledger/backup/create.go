@@ -51,8 +51,12 @@ func updateManifest(directory string, cluster *protocol.Cluster, update func(*Ma
 
 // rescanRecords reads all records, applies their rotations to m.Cluster, and returns their models.
 func (m *Manifest) rescanRecords(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {
-	var trust recordedTrust
-	models, err := m.scanRecords(ctx, directory, startStage, trust.addRecords)
+	index, err := m.Snapshot.loadIndex(directory)
+	if err != nil {
+		return nil, err
+	}
+	trust := recordedTrust{index.RevokedNames, index.CheckpointKeys}
+	models, err := m.scanRecords(ctx, directory, startStage, m.Snapshot.selectLaterRecords(trust.addRecords))
 	return models, cmp.Or(err, trust.updateCluster(m.Cluster))
 }
 
@@ -74,10 +78,12 @@ func lockDirectory(directory string) (io.Closer, error) {
 	}
 	segmentDirectory := filepath.Join(directory, recordDirectoryName)
 	err = errors.Join(durable.MkdirAll(segmentDirectory, directoryMode), os.RemoveAll(filepath.Join(directory, replicaCopyName)))
-	names, _ = vfs.Default.List(segmentDirectory)
-	for _, name := range names {
-		if durable.IsTemporary(name) {
-			err = errors.Join(err, os.Remove(filepath.Join(segmentDirectory, name)))
+	for _, subdirectory := range []string{segmentDirectory, getSnapshotPath(directory, "")} {
+		names, _ = vfs.Default.List(subdirectory)
+		for _, name := range names {
+			if durable.IsTemporary(name) {
+				err = errors.Join(err, os.Remove(filepath.Join(subdirectory, name)))
+			}
 		}
 	}
 	if err != nil {
@@ -98,11 +104,11 @@ func (m *Manifest) setLastRecord(record *fedfencev1.Record) error {
 // sharedPosition, which shows that both have one ledger. That is m.Position, unless origin ends before it.
 func (m *Manifest) addRecords(ctx context.Context, directory string, origin source, sharedPosition uint64, observe func(*fedfencev1.Record)) error {
 	shared, err := m.readRecord(directory, sharedPosition)
-	if err != nil {
-		return err
+	if err != nil || shared.GetPosition() != sharedPosition {
+		return err // origin may end in a gap of the backup.
 	}
-	errDiverged := fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
-	return m.writeSegment(directory, nil, func(write func(*fedfencev1.Record) error) error {
+	errDiverged := m.newDivergenceError(directory)
+	err = m.writeSegment(directory, Segment{FirstPosition: m.Position + 1}, func(write func(*fedfencev1.Record) error) error {
 		isConfirmed := sharedPosition == 0
 		err := origin.exportRecords(ctx, max(sharedPosition, 1)-1, func(record *fedfencev1.Record) error {
 			if isConfirmed {
@@ -120,13 +126,21 @@ func (m *Manifest) addRecords(ctx context.Context, directory string, origin sour
 		}
 		return err
 	})
+	if errors.Is(err, errRecordsLost) {
+		return m.addSnapshot(ctx, directory, origin)
+	}
+	return err
 }
 
-// writeSegment appends a segment with the records of export. Only a tail is kept if it is empty: its lastEntry supersedes older tails.
-func (m *Manifest) writeSegment(directory string, lastEntry *EntryID, export func(write func(*fedfencev1.Record) error) error) error {
+func (m *Manifest) newDivergenceError(directory string) error {
+	return fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
+}
+
+// writeSegment appends a segment with the records of export. Only a tail is kept if it is empty: its LastEntry supersedes older tails.
+func (m *Manifest) writeSegment(directory string, added Segment, export func(write func(*fedfencev1.Record) error) error) error {
 	var last *fedfencev1.Record
 	var exportErr error
-	digest, added := sha256.New(), Segment{FirstPosition: m.Position + 1, LastEntry: lastEntry}
+	digest := sha256.New()
 	err := durable.WriteStream(added.getPath(directory), fileMode, func(file io.Writer) error {
 		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
 		exportErr = export(func(record *fedfencev1.Record) error {
@@ -139,7 +153,7 @@ func (m *Manifest) writeSegment(directory string, lastEntry *EntryID, export fun
 	if err != nil {
 		return cmp.Or(exportErr, err)
 	}
-	if last == nil && lastEntry == nil {
+	if last == nil && added.LastEntry == nil {
 		return os.Remove(added.getPath(directory))
 	}
 	added.Hash = hex.EncodeToString(digest.Sum(nil))

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -38,6 +40,9 @@ func ListLostHistory(ctx context.Context, operator *client.Client) (*LostHistory
 func (h *LostHistory) addItems(ctx context.Context, name string) error {
 	const attemptCount = 3
 	lost, err := h.operator.ListLostHistory(ctx, name, client.MaxAttempts(attemptCount))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil // A replica of an earlier release fetches what the others are given.
+	}
 	for _, listed := range lost.GetSegments() {
 		var item statemachine.HistoryItem
 		copy(item.Hash[:], listed.GetHash())

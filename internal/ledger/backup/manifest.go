@@ -5,6 +5,7 @@
 //	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages
 //	records/FIRST-TERM-INDEX a tail: a segment of records that a stopped replica did not know to be committed
 //	models/HH/HASH           a safetensors file, named after its SHA-256
+//	snapshot/HASH            the files of a Snapshot, if the source had lost records
 //
 // Records never change, so any prefix of them is a consistent state, and a later
 // run only adds files. It replaces the manifest last: a run that is interrupted
@@ -42,7 +43,8 @@ type Manifest struct {
 	LastRecordHash string    `json:"last_record_sha256"`
 	Segments       []Segment `json:"segments"`
 	// LostModels are the hashes of published models of which no replica had an intact copy.
-	LostModels []string `json:"lost_models,omitempty"`
+	LostModels []string  `json:"lost_models,omitempty"`
+	Snapshot   *Snapshot `json:"snapshot,omitempty"`
 	// ModelFileCount lets a later run notice a deleted model without reading all records. Earlier releases omit it.
 	ModelFileCount *int `json:"model_file_count,omitempty"`
 }
@@ -51,6 +53,8 @@ type Manifest struct {
 type Segment struct {
 	FirstPosition uint64 `json:"first_position"`
 	Hash          string `json:"sha256"`
+	// FollowsGap is set for the record at the position of a snapshot, before which records are absent.
+	FollowsGap bool `json:"follows_gap,omitempty"`
 	// LastEntry is set for a tail, which is the last segment. It ends the Raft log that had the records.
 	LastEntry *EntryID `json:"last_entry,omitempty"`
 }

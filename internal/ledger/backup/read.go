@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -78,7 +79,7 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	for _, segment := range m.Segments {
 		err := scanSegment(segment.getPath(directory), segment.Hash, func(batch []*fedfencev1.Record) error {
 			for _, record := range batch {
-				if record.GetPosition() != last.GetPosition()+1 {
+				if record.GetPosition() != last.GetPosition()+1 && (!segment.FollowsGap || record.GetPosition() > m.Snapshot.getPosition()) {
 					return fmt.Errorf("backup is damaged: position %d follows position %d", record.GetPosition(), last.GetPosition())
 				}
 				models, last = appendModelReference(models, record), record
@@ -93,14 +94,25 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	if last.GetPosition() != m.Position {
 		return nil, fmt.Errorf("backup is damaged: its records end at position %d, but %s names position %d", last.GetPosition(), manifestName, m.Position)
 	}
-	return models, nil
+	if m.Snapshot == nil {
+		return models, nil
+	}
+	index, err := m.Snapshot.loadIndex(directory)
+	for _, model := range index.Models {
+		models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs})
+	}
+	compareModels := func(a, b modelReference) int {
+		return cmp.Or(cmp.Compare(a.studyID, b.studyID), cmp.Compare(a.version, b.version))
+	}
+	slices.SortFunc(models, compareModels)
+	return slices.CompactFunc(models, func(a, b modelReference) bool { return compareModels(a, b) == 0 }), err
 }
 
 func (m *Manifest) listModels(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {
 	return m.scanRecords(ctx, directory, startStage, func([]*fedfencev1.Record) error { return nil })
 }
 
-// readRecord returns nil for position 0.
+// readRecord returns nil for position 0, and for one in a gap.
 func (m *Manifest) readRecord(directory string, position uint64) (found *fedfencev1.Record, err error) {
 	for _, segment := range slices.Backward(m.Segments) {
 		if segment.FirstPosition > position {
@@ -116,7 +128,7 @@ func (m *Manifest) readRecord(directory string, position uint64) (found *fedfenc
 		})
 		break
 	}
-	if err == nil && found.GetPosition() != position {
+	if err == nil && found.GetPosition() != position && position >= m.Snapshot.getPosition() {
 		return nil, fmt.Errorf("backup is damaged: it lacks the record at position %d", position)
 	}
 	return found, err
@@ -171,6 +183,9 @@ func VerifyFiles(ctx context.Context, directory string, startStage StartStage) (
 	}
 	models, err := manifest.listModels(ctx, directory, startStage)
 	if err != nil {
+		return nil, err
+	}
+	if err := manifest.Snapshot.verifyFiles(ctx, directory); err != nil {
 		return nil, err
 	}
 	models = slices.DeleteFunc(models, manifest.isLost)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
 	"path/filepath"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -100,24 +98,21 @@ func (r *repairer) repairModelSegment(ctx context.Context, block []modelReferenc
 	return r.repairItem(ctx, statemachine.HistoryItem{Hash: reference.Hash}, func() ([]byte, error) { return data, nil })
 }
 
-// repairStateSegments replays the backup, which archives the same segments as the replicas did.
-func (r *repairer) repairStateSegments(ctx context.Context, startStage StartStage) (err error) {
+// repairStateSegments rebuilds the backup's ledger, which archives the same segments as the replicas did.
+func (r *repairer) repairStateSegments(ctx context.Context, startStage StartStage) error {
 	lock, err := lockDirectory(r.directory)
 	if err != nil {
 		return err
 	}
-	stateDirectory := filepath.Join(r.directory, replicaCopyName)
-	defer func() { err = errors.Join(err, os.RemoveAll(stateDirectory), lock.Close()) }()
-	state, err := statemachine.Open(statemachine.Options{Directory: stateDirectory, Cluster: r.ListClusterIDs()[0], Logger: slog.Default()})
-	if err != nil {
+	defer lock.Close()
+	return runWithState(r.directory, r.getInitialClusterID(), func(state *statemachine.Ledger) error {
+		_, err := r.rebuildState(ctx, r.directory, filepath.Join(r.directory, replicaCopyName), state, startStage)
+		if err == nil {
+			err = state.AwaitArchival(ctx)
+		}
+		for references := state.ListSegments(); err == nil && len(references) > 0; references = references[1:] {
+			err = r.repairItem(ctx, statemachine.HistoryItem{Hash: references[0].Hash}, func() ([]byte, error) { return state.GetSegmentStore().ReadSegment(references[0]) })
+		}
 		return err
-	}
-	defer func() { err = errors.Join(err, state.Close()) }()
-	if _, err = r.scanRecords(ctx, r.directory, startStage, state.ReplayRecords); err == nil {
-		err = state.AwaitArchival(ctx)
-	}
-	for references := state.ListSegments(); err == nil && len(references) > 0; references = references[1:] {
-		err = r.repairItem(ctx, statemachine.HistoryItem{Hash: references[0].Hash}, func() ([]byte, error) { return state.GetSegmentStore().ReadSegment(references[0]) })
-	}
-	return err
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
@@ -45,13 +47,13 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 	return updateManifest(directory, config.Cluster, func(manifest *Manifest) (err error) {
 		copyDirectory := filepath.Join(directory, replicaCopyName)
 		defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
-		copied, tail, err := openReplicaCopy(config, copyDirectory)
+		copied, uncommitted, err := openReplicaCopy(config, copyDirectory)
 		if err != nil {
 			return fmt.Errorf("read the data of %s: %w", config.Name, err)
 		}
 		defer copied.Close()
 		origin := replicaSource{
-			state: copied.GetLedger(), committedPosition: tail.committedPosition, backupDirectory: directory,
+			state: copied.GetLedger(), backupDirectory: directory,
 			modelDirectory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), modelPaths: make(map[string][]string),
 		}
 		if err = indexModelFiles(origin.modelDirectory, origin.modelPaths); err != nil {
@@ -60,21 +62,30 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 		if origin.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID, origin.state.ListArchiveKeys); err != nil {
 			return err
 		}
-		return manifest.addReplica(ctx, directory, config.Cluster, origin, tail, startStage)
+		return manifest.addReplica(ctx, directory, config.Cluster, origin, startStage, func() error {
+			_, err := copied.RunApplyTask(&core.ApplyTask{Entries: uncommitted})
+			return err
+		})
 	})
 }
 
 // addReplica adds the committed records of origin, its tail unless the backup has a later one, and its models.
-func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *protocol.Cluster, origin replicaSource, tail *logTail, startStage StartStage) error {
+func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *protocol.Cluster, origin replicaSource, startStage StartStage, applyTail func() error) error {
 	previousTail, err := m.removeTail(directory, cluster)
 	if err != nil {
 		return err
 	}
+	tail := &logTail{committedPosition: origin.state.GetState().Position}
 	advance := startStage("new records", -1)
 	if err := m.addRecords(ctx, directory, origin, min(m.Position, tail.committedPosition), func(*fedfencev1.Record) { advance(1) }); err != nil {
 		return err
 	}
-	if err := origin.exportRange(ctx, tail.committedPosition, origin.state.GetState().Position, func(record *fedfencev1.Record) error {
+	if err := errors.Join(m.recoverSegments(ctx, directory, origin.fetchSegment), applyTail()); err != nil {
+		return err
+	}
+	last := origin.state.GetState()
+	tail.lastEntry = EntryID{last.AppliedTerm, last.AppliedIndex}
+	if err := origin.exportRecords(ctx, tail.committedPosition, func(record *fedfencev1.Record) error {
 		tail.records = append(tail.records, record)
 		return nil
 	}); err != nil {
@@ -90,8 +101,8 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
 }
 
-// openReplicaCopy applies the whole log, beyond its stored commit index too. The tail has no records yet.
-func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, *logTail, error) {
+// openReplicaCopy also returns the entries beyond the stored commit index, which it has not applied.
+func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, []*peerv1.LogEntry, error) {
 	skipUnused := vfs.CloneSkip(func(path string) bool {
 		return path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
 			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
@@ -107,13 +118,7 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, *
 	if err != nil {
 		return nil, nil, err
 	}
-	committed := copied.GetLedger().GetState()
-	appliedCount := committed.AppliedIndex - log.Base.GetIndex()
-	if _, err := copied.RunApplyTask(&core.ApplyTask{Entries: log.Entries[appliedCount:]}); err != nil {
-		return nil, nil, errors.Join(err, copied.Close())
-	}
-	last := copied.GetLedger().GetState()
-	return copied, &logTail{lastEntry: EntryID{last.AppliedTerm, last.AppliedIndex}, committedPosition: committed.Position}, nil
+	return copied, log.Entries[copied.GetLedger().GetState().AppliedIndex-log.Base.GetIndex():], nil
 }
 
 // indexModelFiles maps the hexadecimal hash that ends each file name under path to the paths with that hash.
@@ -140,37 +145,46 @@ func indexModelFiles(path string, paths map[string][]string) error {
 }
 
 type replicaSource struct {
-	state             *statemachine.Ledger
-	committedPosition uint64
-	backupDirectory   string
-	modelDirectory    string
-	modelPaths        map[string][]string
+	state           *statemachine.Ledger
+	backupDirectory string
+	modelDirectory  string
+	modelPaths      map[string][]string
 	// objects is nil without an object store.
 	objects objectstore.Store
 }
 
 // copySegment adds a segment that the replica lacks to the copy of its data.
 func (s replicaSource) copySegment(ctx context.Context, missing *segment.MissingError) error {
-	if s.objects == nil {
-		return fmt.Errorf("%w: copy that file from state/segments of another replica", missing)
-	}
-	data, err := s.objects.ReadObject(ctx, missing.Reference.Hash)
+	data, err := s.fetchSegment(ctx, missing.Reference)
 	if err != nil {
 		return err
 	}
 	return s.state.GetSegmentStore().WriteSegment(missing.Reference, data)
 }
 
-func (s replicaSource) exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error {
-	return s.exportRange(ctx, afterPosition, s.committedPosition, handle)
+func (s replicaSource) exportState(ctx context.Context, path string) error {
+	return durable.WriteStream(path, fileMode, func(file io.Writer) error {
+		return s.state.ExportCheckpoint(ctx, filepath.Join(s.backupDirectory, replicaCopyName, "checkpoint"), file)
+	})
 }
 
-// exportRange passes the records after position, through lastPosition, to handle.
-func (s replicaSource) exportRange(ctx context.Context, position, lastPosition uint64, handle func(*fedfencev1.Record) error) error {
-	for position < lastPosition {
+func (s replicaSource) fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error) {
+	if data, err := s.state.GetSegmentStore().ReadSegment(reference); err == nil {
+		return data, nil
+	}
+	if s.objects == nil {
+		return nil, fs.ErrNotExist
+	}
+	return s.objects.ReadObject(ctx, reference.Hash)
+}
+
+func (s replicaSource) exportRecords(ctx context.Context, position uint64, handle func(*fedfencev1.Record) error) error {
+	for lastPosition := s.state.GetState().Position; position < lastPosition; {
 		records, err := s.state.ListRecords(position, lastPosition, bufferBytes)
 		if missing, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
-			err = s.copySegment(ctx, missing)
+			if err = s.copySegment(ctx, missing); errors.Is(err, fs.ErrNotExist) {
+				return errRecordsLost
+			}
 		}
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
@@ -231,7 +245,7 @@ func (s replicaSource) readArchivedModel(ctx context.Context, model modelReferen
 	if !isMissing {
 		return data, err
 	}
-	if err := s.copySegment(ctx, missing); s.objects == nil || errors.Is(err, fs.ErrNotExist) {
+	if err := s.copySegment(ctx, missing); errors.Is(err, fs.ErrNotExist) {
 		return nil, modelstore.ErrMissing
 	} else if err != nil {
 		return nil, err

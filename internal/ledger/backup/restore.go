@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
@@ -71,13 +72,16 @@ func (r *restorer) restoreReplica(ctx context.Context, config *node.Config) (err
 
 func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err error) {
 	state, err := statemachine.Open(statemachine.Options{
-		Directory: filepath.Join(config.DataDirectory, storage.StateDirectoryName), Cluster: r.ListClusterIDs()[0], Logger: config.Logger,
+		Directory: filepath.Join(config.DataDirectory, storage.StateDirectoryName), Cluster: r.getInitialClusterID(), Logger: config.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	models, err := r.scanRecords(ctx, r.directory, r.startStage, state.ReplayRecords)
+	models, err := r.rebuildState(ctx, r.directory, config.DataDirectory, state, r.startStage)
+	if err == nil && r.Snapshot != nil {
+		err = r.rebuildModelSegments(r.directory, state, models)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,19 +98,20 @@ func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err
 func (r *restorer) restoreModels(ctx context.Context, config *node.Config, state *statemachine.Ledger, advance func(int)) error {
 	fetchModel := func(ctx context.Context, studyID uint32, number uint64) ([]byte, error) {
 		defer advance(1)
-		version, err := state.GetVersion(studyID, number)
+		versions, err := state.ListVersions(studyID, number, 1)
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return nil, err
 		}
-		model := modelReference{studyID: studyID, version: number, hash: protocol.Hash(version.GetModelHash())}
+		model := modelReference{studyID: studyID, version: number, hash: protocol.Hash(versions[0].GetModelHash())}
 		if r.isLost(model) {
 			return nil, modelstore.ErrMissing
 		}
 		return readModel(r.directory, model)
 	}
 	store, err := modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: state, Logger: config.Logger,
-		ListPeers: func() []modelstore.Peer { return []modelstore.Peer{fetchModel} }, CheckDiskSpace: func(int64) error { return nil },
+		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: state, Archive: state, Logger: config.Logger,
+		IsSegmentLost: func(segment.Reference) bool { return r.CountLostSegments() > 0 },
+		ListPeers:     func() []modelstore.Peer { return []modelstore.Peer{fetchModel} }, CheckDiskSpace: func(int64) error { return nil },
 	})
 	if err != nil {
 		return err

@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"io"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -10,6 +14,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -19,17 +25,21 @@ const maxAttemptCount = 30
 
 // source supplies the content of a backup.
 type source interface {
-	// exportRecords passes every committed record after afterPosition to handle, in order.
+	// exportRecords passes every committed record after afterPosition to handle, in order. It may fail with errRecordsLost.
 	exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error
 	// fetchModel returns modelstore.ErrMissing if the source has no intact copy.
 	fetchModel(ctx context.Context, model modelReference) ([]byte, error)
+	// exportState writes the output of statemachine.Ledger.ExportCheckpoint for the committed records to path.
+	exportState(ctx context.Context, path string) error
+	// fetchSegment is a segmentSource.
+	fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error)
 }
 
 // UpdateDirectory brings the backup in directory, which may be missing or empty, to a
 // position at or after every write acknowledged before the call. auditor must have that role.
 func UpdateDirectory(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
 	return updateManifest(directory, auditor.Cluster(), func(manifest *Manifest) error {
-		return manifest.addContent(ctx, directory, auditor.Cluster(), clusterSource{auditor: auditor, wasLost: manifest.isLost}, startStage)
+		return manifest.addContent(ctx, directory, auditor.Cluster(), clusterSource{auditor: auditor, manifest: manifest}, startStage)
 	})
 }
 
@@ -41,7 +51,7 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 	}
 	var models []modelReference
 	needsRescan := tail != nil || len(m.LostModels) > 0 || m.Position > 0 && !m.hasAllFiles(directory)
-	advance := startStage("records", -1)
+	advance, previousSnapshot := startStage("records", -1), m.Snapshot
 	err = m.addRecords(ctx, directory, origin, m.Position, func(record *fedfencev1.Record) {
 		models, needsRescan = appendModelReference(models, record), needsRescan || isRotation(record)
 		advance(1)
@@ -49,7 +59,10 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 	if err != nil {
 		return err
 	}
-	if needsRescan {
+	if err := m.recoverSegments(ctx, directory, origin.fetchSegment); err != nil {
+		return err
+	}
+	if needsRescan || m.Snapshot != previousSnapshot {
 		if models, err = m.rescanRecords(ctx, directory, startStage); err != nil {
 			return err
 		}
@@ -65,25 +78,59 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 // clusterSource is a running cluster.
 type clusterSource struct {
 	auditor *client.Client
-	// wasLost selects the models that an earlier run found lost. Any failure leaves them lost, so that the backup of consent proceeds.
-	wasLost func(modelReference) bool
+	// manifest names what an earlier run found lost. Any failure leaves that lost, so that the backup of consent proceeds.
+	manifest *Manifest
+}
+
+// callServers returns errLost if call fails for a lost file. One attempt at each server identifies that, without the delays of the retries.
+func (s clusterSource) callServers(ctx context.Context, wasLost bool, errLost error, call func(client.CallOption) error) error {
+	err := call(client.MaxAttempts(len(s.auditor.Cluster().ListServers().Ledgers)))
+	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && !wasLost && !isDataLoss(err) {
+		err = call(client.MaxAttempts(maxAttemptCount))
+	}
+	if err != nil && ctx.Err() == nil && (wasLost || isDataLoss(err)) {
+		return errLost
+	}
+	return err
 }
 
 func (s clusterSource) exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error {
-	return s.auditor.ExportRecords(ctx, afterPosition, handle, client.MaxAttempts(maxAttemptCount))
+	return s.callServers(ctx, false, errRecordsLost, func(attempts client.CallOption) error {
+		return s.auditor.ExportRecords(ctx, afterPosition, func(record *fedfencev1.Record) error {
+			afterPosition = record.GetPosition()
+			return handle(record)
+		}, attempts)
+	})
 }
 
-func (s clusterSource) fetchModel(ctx context.Context, model modelReference) ([]byte, error) {
-	// One attempt at each server identifies a lost model, without the delays of the retries.
-	servers := s.auditor.Cluster().ListServers().Ledgers
-	response, err := s.auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(len(servers)))
-	if err != nil && !s.wasLost(model) && !isDataLoss(err) {
-		response, err = s.auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(maxAttemptCount))
+func (s clusterSource) exportState(ctx context.Context, path string) error {
+	return s.auditor.ExportSnapshot(ctx, nil, func(download func(io.Writer) error) error {
+		return durable.WriteStream(path, fileMode, download)
+	}, client.MaxAttempts(maxAttemptCount))
+}
+
+func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error) {
+	var data bytes.Buffer
+	wasLost := s.manifest.Snapshot != nil && slices.Contains(s.manifest.Snapshot.LostSegments, reference)
+	err := s.callServers(ctx, wasLost, fs.ErrNotExist, func(attempts client.CallOption) error {
+		return s.auditor.ExportSnapshot(ctx, reference.Hash[:], func(download func(io.Writer) error) error {
+			data.Reset()
+			return download(&data)
+		}, attempts)
+	})
+	if err == nil && sha256.Sum256(data.Bytes()) != reference.Hash {
+		return nil, errors.New("the download does not match the hash")
 	}
-	if err != nil && ctx.Err() == nil && (s.wasLost(model) || isDataLoss(err)) {
-		return nil, modelstore.ErrMissing
-	}
-	return response.GetModel(), err
+	return data.Bytes(), err
+}
+
+func (s clusterSource) fetchModel(ctx context.Context, model modelReference) (data []byte, err error) {
+	err = s.callServers(ctx, s.manifest.isLost(model), modelstore.ErrMissing, func(attempts client.CallOption) error {
+		response, err := s.auditor.GetModel(ctx, model.studyID, model.version, attempts)
+		data = response.GetModel()
+		return err
+	})
+	return data, err
 }
 
 // isDataLoss needs that code from only one server, which gives it after all replicas have answered.

@@ -76,7 +76,7 @@ func (m *Manifest) addLatestTail(ctx context.Context, directory string, tails ..
 	latest := slices.MaxFunc(tails, func(a, b *logTail) int {
 		return cmp.Or(cmp.Compare(a.lastEntry.Term, b.lastEntry.Term), cmp.Compare(a.lastEntry.Index, b.lastEntry.Index))
 	})
-	return m.writeSegment(directory, &latest.lastEntry, func(write func(*fedfencev1.Record) error) error {
+	return m.writeSegment(directory, Segment{FirstPosition: m.Position + 1, LastEntry: &latest.lastEntry}, func(write func(*fedfencev1.Record) error) error {
 		return latest.exportRecords(ctx, m.Position, write)
 	})
 }

@@ -21,7 +21,7 @@ func (s *Store) CheckFiles(ctx context.Context, maxReadBytes int64) (firstErr er
 
 func (s *Store) checkStudy(ctx context.Context, study *fedfencev1.Study, remainingBytes int64) error {
 	checkPage := func(first, count uint64) error {
-		models, err := s.listCommittedModels(study, first, int(count))
+		models, err := s.listKnownModels(study, first, int(count))
 		for _, model := range slices.Backward(models) {
 			remainingBytes -= s.checkFile(model, remainingBytes)
 		}

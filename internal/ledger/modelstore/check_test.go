@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 // newCopyFixture returns a store that has fetched versions 0 to 2 from source.
@@ -91,4 +94,27 @@ func TestGatewayStoresNoFetchedModel(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, initialModel, model)
 	gateway.requireFiles()
+}
+
+// gapLedger has lost the segment that has version 1.
+type gapLedger struct{ *fakeLedger }
+
+func (l gapLedger) ListVersions(studyID uint32, firstNumber uint64, limit int) ([]*fedfencev1.Version, error) {
+	if firstNumber <= 1 && firstNumber+uint64(limit) > 1 {
+		return nil, new(segment.MissingError)
+	}
+	return l.fakeLedger.ListVersions(studyID, firstNumber, limit)
+}
+
+func TestRepairPassesASegmentOfVersionsOnlyIfItIsLost(t *testing.T) {
+	_, source := newCopyFixture(t)
+	f, isLost := newFixture(t, source.ledger), false
+	f.peers, f.config.Ledger = []Peer{source.fetchModel}, gapLedger{source.ledger}
+	f.config.IsSegmentLost = func(segment.Reference) bool { return isLost }
+	require.ErrorAs(t, f.RepairNewVersions(t.Context()), new(*segment.MissingError))
+	isLost = true
+	require.NoError(t, f.RepairNewVersions(t.Context()))
+	require.NoError(t, f.CheckFiles(t.Context(), 0))
+	require.Zero(t, f.CountMissingModels())
+	f.requireFiles(string(initialModel), "head")
 }

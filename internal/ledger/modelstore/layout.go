@@ -1,12 +1,15 @@
 package modelstore
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 // roundsPerDirectory bounds both the rounds in a directory and the
@@ -83,6 +86,20 @@ func (s *Store) listCommittedModels(study *fedfencev1.Study, firstNumber uint64,
 		models[i] = committedModel{version, path}
 	}
 	return models, nil
+}
+
+// listKnownModels is listCommittedModels without the versions of a lost segment. Their hashes are unknown, so no repair can fetch them.
+func (s *Store) listKnownModels(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
+	models, err := s.listCommittedModels(study, firstNumber, limit)
+	if missing, isMissing := errors.AsType[*segment.MissingError](err); !isMissing || s.config.IsSegmentLost == nil || !s.config.IsSegmentLost(missing.Reference) {
+		return models, err
+	}
+	if limit == 1 {
+		return nil, nil
+	}
+	first, firstErr := s.listKnownModels(study, firstNumber, limit/2)
+	second, secondErr := s.listKnownModels(study, firstNumber+uint64(limit/2), limit-limit/2)
+	return append(first, second...), cmp.Or(firstErr, secondErr)
 }
 
 func (s *Store) getCommittedModel(studyID uint32, number uint64) (committedModel, error) {

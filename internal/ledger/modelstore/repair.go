@@ -222,19 +222,18 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		if next == 0 && s.skipArchived(study.GetId(), 1) > 1 {
 			pageSize = 1
 		}
-		models, err := s.listCommittedModels(study, next, pageSize)
+		// study may be older than the ledger's archive.
+		end := max(next, min(next+uint64(pageSize), study.GetHeadVersion()+1))
+		models, err := s.listKnownModels(study, next, int(end-next))
 		if err != nil {
 			return err
-		}
-		if len(models) == 0 {
-			return fmt.Errorf("study %d, version %d: %w", study.GetId(), next, ErrNotCommitted)
 		}
 		if err := s.repairModels(ctx, study, models); err != nil {
 			return err
 		}
 		s.updateProgress(study.GetId(), func(p *studyProgress) {
 			if p.NextVersion == cursor { // Otherwise CheckFiles has found an earlier model missing.
-				p.NextVersion = next + uint64(len(models))
+				p.NextVersion = end
 			}
 		})
 	}

@@ -40,6 +40,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 var (
@@ -68,7 +69,7 @@ type Ledger interface {
 // ErrMissing only if that replica answered so.
 type Peer func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
 
-// Config holds the dependencies of a Store. All fields but Archive, Objects and KeepsNoCopies are required.
+// Config holds the dependencies of a Store. Archive, Objects and the last two fields are optional.
 type Config struct {
 	FS        vfs.FS
 	Directory string
@@ -83,6 +84,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// KeepsNoCopies is set for a gateway, where nothing would archive or delete a model that a read has fetched.
 	KeepsNoCopies bool
+	// IsSegmentLost reports whether no source has a segment of the ledger.
+	IsSegmentLost func(segment.Reference) bool
 }
 
 // Store is safe for concurrent use.

@@ -118,6 +118,19 @@ func (s *Store) needsLocalCopy(model committedModel) bool {
 		model.version.GetNumber() >= study.GetHeadVersion()
 }
 
+// IsEvicted reports whether ReadModel would begin with the object store.
+func (s *Store) IsEvicted(studyID uint32, version uint64) bool {
+	if s.config.Objects == nil {
+		return false
+	}
+	model, err := s.getCommittedModel(studyID, version)
+	if err != nil || s.needsLocalCopy(model) {
+		return false
+	}
+	_, err = s.config.FS.Stat(model.path)
+	return err != nil
+}
+
 // ReadObject returns the object store's copy of a committed model.
 func (s *Store) ReadObject(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
 	model, err := s.getCommittedModel(studyID, version)

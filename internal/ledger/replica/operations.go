@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -40,13 +41,17 @@ func (r *Replica) TransferLeadership(timeout time.Duration) {
 	}
 }
 
-// CheckClusterDiskSpace is CheckDiskSpace that also fails unless a majority of the voters has space beyond the reserve.
+// CheckClusterDiskSpace is CheckMajorityDiskSpace and CheckDiskSpace.
 func (r *Replica) CheckClusterDiskSpace(sizeBytes int64) error {
+	return cmp.Or(r.CheckMajorityDiskSpace(), r.CheckDiskSpace(sizeBytes))
+}
+
+// CheckMajorityDiskSpace returns ErrDiskReserved unless a majority of the voters has space beyond the reserve.
+func (r *Replica) CheckMajorityDiskSpace() error {
 	r.lockCore()
-	hasSpace := r.core.HasMajorityDiskSpace()
-	r.mutex.Unlock()
-	if !hasSpace {
+	defer r.mutex.Unlock()
+	if !r.core.HasMajorityDiskSpace() {
 		return ErrDiskReserved
 	}
-	return r.CheckDiskSpace(sizeBytes)
+	return nil
 }

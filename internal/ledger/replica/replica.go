@@ -249,7 +249,7 @@ func (r *Replica) GetStatus() *v1.ReplicaStatus {
 	r.lockCore()
 	defer r.mutex.Unlock()
 	status := r.core.GetStatus()
-	status.Serving, status.ModelsMissing = r.IsServing(), r.config.AreModelsRepaired != nil && !r.config.AreModelsRepaired()
+	status.Serving = r.IsServing()
 	return status
 }
 

@@ -173,7 +173,8 @@ func (r *Replica) pollModels() error {
 	if !status.Serving || status.Member.Voter {
 		return nil
 	}
-	r.stepCore(func() { r.core.SetModelsRepaired(!status.ModelsMissing) })
+	isRepaired := r.config.AreModelsRepaired == nil || r.config.AreModelsRepaired()
+	r.stepCore(func() { r.core.SetModelsRepaired(isRepaired) })
 	return nil
 }
 

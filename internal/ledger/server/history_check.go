@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
@@ -71,8 +69,7 @@ func (s *server) checkFiles(ctx context.Context) error {
 			return nil
 		}
 		s.retryLostHistory(ctx)
-		// A lost segment of versions hides their models, and is reported itself.
-		if err := s.runWithSegments(ctx, func() error { return s.models.CheckFiles(ctx, maxCheckedBytes) }); err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
+		if err := s.runWithSegments(ctx, func() error { return s.models.CheckFiles(ctx, maxCheckedBytes) }); err != nil {
 			return errors.Join(err, timeutil.Sleep(ctx, maintenanceInterval))
 		}
 		return nil

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -19,6 +21,42 @@ import (
 
 // archiveKeyActor is the same on all replicas, so that their proposals of one key have one identity.
 const archiveKeyActor = "archive"
+
+// rekeyingStore makes the key current before each encryption, because a revocation can fall into a long upload pass.
+type rekeyingStore struct {
+	objectstore.Store
+	ensureKey func(context.Context) error
+}
+
+func (r rekeyingStore) WriteObject(ctx context.Context, hash [sha256.Size]byte, readContent func() ([]byte, error)) error {
+	return r.Store.WriteObject(ctx, hash, func() ([]byte, error) {
+		if err := r.ensureKey(ctx); err != nil {
+			return nil, err
+		}
+		return readContent()
+	})
+}
+
+// loadObjectStore returns nil if there is no file at settingsPath.
+func (s *server) loadObjectStore(settingsPath string) (objectstore.Store, error) {
+	objects, err := objectstore.LoadStore(settingsPath, s.cluster, s.ledger.ListArchiveKeys)
+	if objects == nil {
+		return nil, err
+	}
+	s.modelFetches = admission.NewKeyedLimit[pki.Role](transferLane.slotCount / 2)
+	return rekeyingStore{objects, s.ensureArchiveKey}, nil
+}
+
+// fetchModel is modelstore.Store.ReadModel. Reads that may wait for the object store leave half of their role's slots to the others.
+func (s *server) fetchModel(ctx context.Context, studyID uint32, version uint64) (model, hash []byte, err error) {
+	if role := getCaller(ctx).Role; s.models.IsEvicted(studyID, version) {
+		if !s.modelFetches.TryAcquire(role, 1) {
+			return nil, nil, errBusy
+		}
+		defer s.modelFetches.Release(role, 1)
+	}
+	return s.models.ReadModel(ctx, studyID, version)
+}
 
 func (s *server) uploadHistory(ctx context.Context) error {
 	if !s.replica.IsServing() {

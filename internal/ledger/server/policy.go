@@ -124,7 +124,8 @@ var policies = map[string]policy{
 	rpc.HistoryServiceRepairHistoryProcedure:      {lane: transferLane, roles: repairers, maxRequestBytes: maxRepairBytes, timeout: transferTimeout},
 	rpc.HistoryServiceCheckHistoryProcedure:       {lane: transferLane, roles: repairers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.AuditorServiceExportRecordsProcedure: {lane: scanLane, roles: auditors, maxRequestBytes: smallRequestBytes},
+	rpc.AuditorServiceExportSnapshotProcedure: {lane: scanLane, roles: auditors, maxRequestBytes: smallRequestBytes},
+	rpc.AuditorServiceExportRecordsProcedure:  {lane: scanLane, roles: auditors, maxRequestBytes: smallRequestBytes},
 
 	rpc.ModelTransferServiceStageInitialModelProcedure: {lane: stagingLane, roles: ledgers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
 	rpc.ModelTransferServiceCheckDiskSpaceProcedure:    {lane: nodeLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},

@@ -69,7 +69,12 @@ func (s *server) admitCommands(ctx context.Context, commands ...*fedfencev1.Comm
 		}
 	}
 	if !s.mayUseDiskReserve(commands[0]) {
-		if err := s.replica.CheckClusterDiskSpace(int64(c.amount) * diskHeadroomFactor); err != nil {
+		err := s.replica.CheckClusterDiskSpace(int64(c.amount) * diskHeadroomFactor)
+		if isNode(caller.Role) {
+			// An aggregator sends every command to the leader, whose own disk must not stop rounds.
+			err = s.replica.CheckMajorityDiskSpace()
+		}
+		if err != nil {
 			return err
 		}
 	}

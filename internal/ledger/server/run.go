@@ -14,7 +14,6 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
@@ -133,7 +132,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	}
 	s.applyTrust()
 	var err error
-	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID, s.ledger.ListArchiveKeys); err != nil {
+	if s.objects, err = s.loadObjectStore(config.ObjectStorePath); err != nil {
 		return nil, err
 	}
 	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
@@ -142,7 +141,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	if s.models, err = modelstore.Open(modelstore.Config{
 		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
-		KeepsNoCopies: protocol.IsGateway(s.name),
+		KeepsNoCopies: protocol.IsGateway(s.name), IsSegmentLost: s.segments.IsLost,
 	}); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,8 @@ type server struct {
 	objects              objectstore.Store
 	isObjectStoreFailing atomic.Bool
 	segmentFetches       singleflight.Group
+	modelFetches         *admission.KeyedLimit[pki.Role]
+	isExportingState     atomic.Bool
 	fileChecks           fileChecks
 	peerClient           *http.Client
 	metrics              *metrics

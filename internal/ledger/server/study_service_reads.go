@@ -120,7 +120,7 @@ func (s *server) readModel(ctx context.Context, studyID uint32, version uint64) 
 	if err := getAdmittedCall(ctx).reserveResponse(ctx, sizeBytes+slotBytes); err != nil {
 		return nil, nil, err
 	}
-	return s.models.ReadModel(ctx, studyID, version)
+	return s.fetchModel(ctx, studyID, version)
 }
 
 // listRequest is a ListVersionsRequest or a ListRoundsRequest.

@@ -36,12 +36,18 @@ const (
 	// AuditorServiceExportRecordsProcedure is the fully-qualified name of the AuditorService's
 	// ExportRecords RPC.
 	AuditorServiceExportRecordsProcedure = "/fedfence.v1.AuditorService/ExportRecords"
+	// AuditorServiceExportSnapshotProcedure is the fully-qualified name of the AuditorService's
+	// ExportSnapshot RPC.
+	AuditorServiceExportSnapshotProcedure = "/fedfence.v1.AuditorService/ExportSnapshot"
 )
 
 // AuditorServiceClient is a client for the fedfence.v1.AuditorService service.
 type AuditorServiceClient interface {
 	// ExportRecords streams all records after a position, through a linearizable read position.
 	ExportRecords(context.Context, *v1.ExportRecordsRequest) (*connect.ServerStreamForClient[v1.ExportRecordsResponse], error)
+	// ExportSnapshot streams one file of a backup whose records cannot be replayed, because some are lost.
+	// It fails with DATA_LOSS for a lost segment.
+	ExportSnapshot(context.Context, *v1.ExportSnapshotRequest) (*connect.ServerStreamForClient[v1.ExportSnapshotResponse], error)
 }
 
 // NewAuditorServiceClient constructs a client for the fedfence.v1.AuditorService service. By
@@ -61,12 +67,19 @@ func NewAuditorServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(auditorServiceMethods.ByName("ExportRecords")),
 			connect.WithClientOptions(opts...),
 		),
+		exportSnapshot: connect.NewClient[v1.ExportSnapshotRequest, v1.ExportSnapshotResponse](
+			httpClient,
+			baseURL+AuditorServiceExportSnapshotProcedure,
+			connect.WithSchema(auditorServiceMethods.ByName("ExportSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // auditorServiceClient implements AuditorServiceClient.
 type auditorServiceClient struct {
-	exportRecords *connect.Client[v1.ExportRecordsRequest, v1.ExportRecordsResponse]
+	exportRecords  *connect.Client[v1.ExportRecordsRequest, v1.ExportRecordsResponse]
+	exportSnapshot *connect.Client[v1.ExportSnapshotRequest, v1.ExportSnapshotResponse]
 }
 
 // ExportRecords calls fedfence.v1.AuditorService.ExportRecords.
@@ -74,10 +87,18 @@ func (c *auditorServiceClient) ExportRecords(ctx context.Context, req *v1.Export
 	return c.exportRecords.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ExportSnapshot calls fedfence.v1.AuditorService.ExportSnapshot.
+func (c *auditorServiceClient) ExportSnapshot(ctx context.Context, req *v1.ExportSnapshotRequest) (*connect.ServerStreamForClient[v1.ExportSnapshotResponse], error) {
+	return c.exportSnapshot.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // AuditorServiceHandler is an implementation of the fedfence.v1.AuditorService service.
 type AuditorServiceHandler interface {
 	// ExportRecords streams all records after a position, through a linearizable read position.
 	ExportRecords(context.Context, *v1.ExportRecordsRequest, *connect.ServerStream[v1.ExportRecordsResponse]) error
+	// ExportSnapshot streams one file of a backup whose records cannot be replayed, because some are lost.
+	// It fails with DATA_LOSS for a lost segment.
+	ExportSnapshot(context.Context, *v1.ExportSnapshotRequest, *connect.ServerStream[v1.ExportSnapshotResponse]) error
 }
 
 // NewAuditorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +114,18 @@ func NewAuditorServiceHandler(svc AuditorServiceHandler, opts ...connect.Handler
 		connect.WithSchema(auditorServiceMethods.ByName("ExportRecords")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditorServiceExportSnapshotHandler := connect.NewServerStreamHandlerSimple(
+		AuditorServiceExportSnapshotProcedure,
+		svc.ExportSnapshot,
+		connect.WithSchema(auditorServiceMethods.ByName("ExportSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.AuditorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AuditorServiceExportRecordsProcedure:
 			auditorServiceExportRecordsHandler.ServeHTTP(w, r)
+		case AuditorServiceExportSnapshotProcedure:
+			auditorServiceExportSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -108,4 +137,8 @@ type UnimplementedAuditorServiceHandler struct{}
 
 func (UnimplementedAuditorServiceHandler) ExportRecords(context.Context, *v1.ExportRecordsRequest, *connect.ServerStream[v1.ExportRecordsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AuditorService.ExportRecords is not implemented"))
+}
+
+func (UnimplementedAuditorServiceHandler) ExportSnapshot(context.Context, *v1.ExportSnapshotRequest, *connect.ServerStream[v1.ExportSnapshotResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AuditorService.ExportSnapshot is not implemented"))
 }
