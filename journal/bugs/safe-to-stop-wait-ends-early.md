@@ -1,0 +1,9 @@
+# `safe-to-stop --wait` ended with `--timeout`
+
+- **Status:** fixed
+- **Found by:** An independent tester, a model.
+- **Symptom:** Without a majority it exited after 33 s, and printed no JSON.
+- **Cause:** Any error ended the loop.
+- **Fix:** Each check has its own timeout, and a missing majority is one of the reasons.
+- **Test:** `TestStatusAndSafeToStopOutlastTheTimeoutWithoutAMajority`. Only the case was run without this fix.
+- **Cost:** None.
