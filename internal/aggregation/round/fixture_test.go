@@ -39,6 +39,7 @@ type fixture struct {
 	t              require.TestingT
 	now            time.Time
 	quotaDelay     time.Duration
+	failingStudyID uint32
 	position       uint64
 	cohortSize     uint32
 	parameterCount int
@@ -56,7 +57,10 @@ func (f *fixture) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, 
 	return f.model, nil
 }
 
-func (f *fixture) RequestQuota(context.Context, *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+func (f *fixture) RequestQuota(_ context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	if request.GetStudyId() == f.failingStudyID {
+		return nil, context.DeadlineExceeded
+	}
 	if f.quotaDelay > 0 {
 		f.now = f.now.Add(f.quotaDelay)
 	}

@@ -61,12 +61,14 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 	s.stayMs, s.encodings = request.StayMs, request.Encodings&a.config.View.GetPresence().GetCommonEncodings()
 	header := protocol.SessionReply{Token: s.token, GrantPosition: a.config.View.GetGrantPosition(s.device)}
 	var reply Reply
+	var isServed, isUnavailable bool
 	part := header.AppendHeader(make([]byte, 0, 256))
 	for i := range request.Studies {
 		outcome, task := a.visitStudy(ctx, &s, &request.Studies[i])
 		if outcome.Appointment.RoundMs == 0 {
 			continue
 		}
+		isServed, isUnavailable = isServed || outcome.Code != protocol.CodeUnavailable, isUnavailable || outcome.Code == protocol.CodeUnavailable
 		outcome.Encodings = s.encodings
 		if part = outcome.AppendPrefix(part, len(task)); outcome.Assignment != nil {
 			reply, part = Reply{append(reply.Parts, part, task), true}, part[len(part):]
@@ -76,6 +78,10 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 	// The steps above can wait, and the view may have become stale meanwhile.
 	if header.TimeMs, refusal = a.CheckAdmission(); refusal != nil {
 		return Reply{}, refusal
+	}
+	// A device changes its aggregator only after the refusal of a whole request.
+	if isUnavailable && !isServed {
+		return Reply{}, convertOutcome(protocol.StudyOutcome{Code: protocol.CodeUnavailable})
 	}
 	reply.Parts = append(reply.Parts, part)
 	header.AppendHeader(reply.Parts[0][:0])

@@ -74,6 +74,25 @@ func TestSessionIsRefusedIfTheViewBecomesStaleWhileItWaitsForQuota(t *testing.T)
 	requireRefusal(t, protocol.CodeStaleView, refusal)
 }
 
+func TestSessionIsRefusedIfOnlyAnotherAggregatorCanServeIt(t *testing.T) {
+	f := newSmallFixture(t)
+	f.openContendedRound(1)
+	f.addStudy(2, 7)
+	f.addStudy(3, 900)
+	f.failingStudyID = 1
+	key, failing := f.keys[0].PublicKey(), protocol.StudyCheckIn{Study: 1, IsDue: true}
+	token := f.macs.computeToken(key.Fingerprint())
+	_, refusal := f.CheckInSession(t.Context(), &protocol.SessionCheckIn{
+		Key: key, Proof: token[:], StayMs: protocol.AlwaysOn, Studies: []protocol.StudyCheckIn{failing, {Study: 3}},
+	})
+	requireRefusal(t, protocol.CodeUnavailable, refusal)
+
+	_, codes := f.sendSession(protocol.AlwaysOn, failing, protocol.StudyCheckIn{Study: 2})
+	require.Equal(t, map[uint32]protocol.RefusalCode{1: protocol.CodeUnavailable, 2: ""}, codes)
+	_, codes = f.sendSession(protocol.AlwaysOn, failing, protocol.StudyCheckIn{Study: 3, IsDue: true})
+	require.Equal(t, map[uint32]protocol.RefusalCode{1: protocol.CodeUnavailable, 3: protocol.CodeNotCovered}, codes)
+}
+
 func TestPhoneIsSelectedLateInARoundIfItCanFinish(t *testing.T) {
 	for workMs, expected := range map[uint32]protocol.RefusalCode{0: "", durationMs / 20: "", durationMs / 5: protocol.CodeRoundClosed} {
 		f := newSmallFixture(t)
