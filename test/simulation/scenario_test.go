@@ -320,3 +320,14 @@ func TestAssignmentsSurviveRestartOfAllServers(t *testing.T) {
 	// No device checks in again, so every contributor used a ticket from before the restart.
 	requirePublished(t, e.waitForRoundEnd(number))
 }
+
+// The last mandates may have ended because their patients are eligible, and have spent their budgets.
+func TestSnapshotKeepsTheNumberOfGrants(t *testing.T) {
+	e := newRunningExchange(t, options{})
+	e.patients[e.patientCount-1].revokeMandate(1)
+	e.RunFor(time.Second)
+	e.processes[0].crashProcess()
+	e.startAggregator(0)
+	e.waitForVersions(2)
+	require.Equal(t, e.patientCount, e.processes[0].view.CountGrants(1))
+}

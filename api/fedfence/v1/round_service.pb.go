@@ -274,7 +274,9 @@ type FollowResponse struct {
 	Ended []*MandateRef `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The receiver's view is now exact at this position. Unset in a message that
 	// the next one continues.
-	Position      *uint64 `protobuf:"varint,6,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	Position *uint64 `protobuf:"varint,6,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	// With snapshot_start: the number of mandates ever granted in each study, in the order of their IDs from 1.
+	GrantCounts   []uint32 `protobuf:"varint,7,rep,packed,name=grant_counts,json=grantCounts,proto3" json:"grant_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *FollowResponse) GetPosition() uint64 {
 		return *x.Position
 	}
 	return 0
+}
+
+func (x *FollowResponse) GetGrantCounts() []uint32 {
+	if x != nil {
+		return x.GrantCounts
+	}
+	return nil
 }
 
 type HeartbeatRequest struct {
@@ -971,14 +980,15 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\vscope_index\x18\x05 \x01(\rR\n" +
 	"scopeIndex\x12/\n" +
 	"\x13device_fingerprints\x18\x06 \x01(\fR\x12deviceFingerprints\x12,\n" +
-	"\x12first_index_offset\x18\a \x01(\rR\x10firstIndexOffset\"\xa2\x02\n" +
+	"\x12first_index_offset\x18\a \x01(\rR\x10firstIndexOffset\"\xc5\x02\n" +
 	"\x0eFollowResponse\x12%\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\bR\rsnapshotStart\x12,\n" +
 	"\astudies\x18\x02 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x12*\n" +
 	"\x06scopes\x18\x03 \x03(\v2\x12.fedfence.v1.ScopeR\x06scopes\x122\n" +
 	"\agranted\x18\x04 \x03(\v2\x18.fedfence.v1.ViewMandateR\agranted\x12-\n" +
 	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x1f\n" +
-	"\bposition\x18\x06 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
+	"\bposition\x18\x06 \x01(\x04H\x00R\bposition\x88\x01\x01\x12!\n" +
+	"\fgrant_counts\x18\a \x03(\rR\vgrantCountsB\v\n" +
 	"\t_position\"\xa6\x01\n" +
 	"\x10HeartbeatRequest\x12;\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1f.fedfence.v1.AggregatorPresenceR\bpresence\x12%\n" +

@@ -2,6 +2,7 @@ package round
 
 import (
 	"crypto/hmac"
+	"crypto/subtle"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -43,7 +44,7 @@ func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs i
 	a.scheduleKey.Load().AddTokens(&appointment, v.study.GetId(), v.Patient, standby, timeMs)
 	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.Patient, booking)
 	mac := a.macs.computeProofMAC(v.study.GetId(), record)
-	appointment.Proof = slices.Concat(record, mac[:])
+	appointment.Proof = slices.Concat(a.macs.applyKeystream(record, mac), mac[:])
 	return appointment
 }
 
@@ -87,8 +88,9 @@ func (a *Aggregator) parseProof(v *visit, proof []byte) schedule.Booking {
 	if len(proof) != schedule.RecordSize+protocol.MACSize {
 		return schedule.Booking{}
 	}
-	mac := a.macs.computeProofMAC(v.study.GetId(), proof[:schedule.RecordSize])
-	patient, booking := schedule.ParseRecord(proof[:schedule.RecordSize])
+	record := a.macs.applyKeystream(proof[:schedule.RecordSize], protocol.MAC(proof[schedule.RecordSize:]))
+	mac := a.macs.computeProofMAC(v.study.GetId(), record)
+	patient, booking := schedule.ParseRecord(record)
 	if !hmac.Equal(mac[:], proof[schedule.RecordSize:]) || patient != v.Patient {
 		return schedule.Booking{}
 	}
@@ -103,10 +105,21 @@ func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MA
 	return a.computeMAC(proofFormat, a.cluster, uint64(study), readWord(padded[:]), readWord(padded[8:]), readWord(padded[16:]))
 }
 
+// applyKeystream encrypts or decrypts a record, with its MAC as the synthetic IV. A booking has
+// statistics of the other devices, which depend on who is eligible.
+func (a *authenticator) applyKeystream(record []byte, mac protocol.MAC) []byte {
+	result := make([]byte, len(record))
+	for offset := 0; offset < len(record); offset += protocol.MACSize {
+		block := a.computeMAC(proofKeystreamFormat, protocol.ID(mac), uint64(offset))
+		subtle.XORBytes(result[offset:], record[offset:], block[:])
+	}
+	return result
+}
+
 // newUnbookedAppointment returns an appointment for a device that no round can select at present.
 func (v *visit) newUnbookedAppointment(timeMs int64) protocol.Appointment {
 	if !v.isRunning {
-		return v.NewAppointment(v.schedule.chooseIdleTime(v.studyPlan, timeMs), schedule.Standby{}, timeMs)
+		return v.NewAppointment(v.schedule.chooseIdleTime(v.studyPlan, v.CoverageEndMs > timeMs, timeMs), schedule.Standby{}, timeMs)
 	}
 	return v.NewAppointment(v.schedule.GetUnbookedTime(v.Draw, timeMs), schedule.Standby{}, timeMs)
 }

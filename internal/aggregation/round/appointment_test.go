@@ -43,8 +43,8 @@ func (f *fixture) requestAppointment(mandate uint32, key *protocol.PrivateKey, p
 	return assignment.Appointment, ""
 }
 
-func getSelectionCount(appointment protocol.Appointment) int {
-	_, booking := schedule.ParseRecord(appointment.Proof[:schedule.RecordSize])
+func (f *fixture) getSelectionCount(appointment protocol.Appointment) int {
+	_, booking := schedule.ParseRecord(f.macs.applyKeystream(appointment.Proof[:schedule.RecordSize], protocol.MAC(appointment.Proof[schedule.RecordSize:])))
 	return int(booking.SelectionCount)
 }
 
@@ -79,7 +79,7 @@ func TestRegrantAndMoreDevicesGainNoTurn(t *testing.T) {
 	for _, key := range f.keys[:2] {
 		repeated, code := f.requestAppointment(mandateCount, key, nil)
 		require.Equal(t, protocol.CodeNotDue, code)
-		require.Equal(t, getSelectionCount(appointment), getSelectionCount(repeated))
+		require.Equal(t, f.getSelectionCount(appointment), f.getSelectionCount(repeated))
 	}
 }
 
@@ -100,7 +100,7 @@ func TestProofRestoresOnlyItsOwnAppointment(t *testing.T) {
 		restarted := newSmallFixture(t)
 		restarted.openContendedRound(2)
 		repeated, code := restarted.requestAppointment(test.mandate, restarted.keys[test.mandate], test.proof)
-		earlierCount := getSelectionCount(repeated)
+		earlierCount := restarted.getSelectionCount(repeated)
 		if code == "" {
 			earlierCount--
 		}

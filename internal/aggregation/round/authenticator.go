@@ -13,9 +13,10 @@ import (
 
 // The first byte of a MAC's input names its kind and format version.
 const (
-	tokenFormat  = 1
-	ticketFormat = 2
-	proofFormat  = 3
+	tokenFormat          = 1
+	ticketFormat         = 2
+	proofFormat          = 3
+	proofKeystreamFormat = 4
 )
 
 // authenticator computes tokens, tickets and the proofs of appointments as truncated HMAC-SHA256.

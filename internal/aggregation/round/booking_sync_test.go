@@ -54,7 +54,7 @@ func TestBookingsAndLimitsReachRestartedAggregators(t *testing.T) {
 		other.openContendedRound(2)
 		repeated, code := other.requestAppointment(waitingMandate, other.keys[waitingMandate], nil)
 		require.Equal(t, protocol.CodeNotDue, code)
-		require.Equal(t, getSelectionCount(appointment), getSelectionCount(repeated))
+		require.Equal(t, source.getSelectionCount(appointment), other.getSelectionCount(repeated))
 	}
 }
 

@@ -173,6 +173,9 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySched
 		study: study, coveredCount: s.GetStatus().CoveredCount, serverCount: max(len(ready), 1), transferBytes: s.estimateTransferBytes(study),
 		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
 	}
+	if study.GetLastRound().GetEstimatesCount() {
+		p.PublicCount = max(a.config.View.CountGrants(study.GetId()), 1)
+	}
 	if p.OutageEndMs = a.findOutageEnd(s, study, timeMs); previous != nil && previous.Round != p.Round {
 		s.unavailableCount.Store(0)
 	}

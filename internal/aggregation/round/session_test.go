@@ -128,7 +128,7 @@ func TestCohortOfAPausedStudyReachesAnyQuery(t *testing.T) {
 		}
 		for second := range int64(15 * time.Minute / time.Second) {
 			for _, device := range arrivals[second] {
-				next := max(s.chooseIdleTime(p, 1000*second)/1000, second+1)
+				next := max(s.chooseIdleTime(p, true, 1000*second)/1000, second+1)
 				arrivals[next] = append(arrivals[next], device)
 			}
 		}

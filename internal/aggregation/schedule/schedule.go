@@ -29,6 +29,9 @@ type Plan struct {
 	AssumedLoad float64
 	// OutageEndMs is the time since which this aggregator has been able to select without interruption.
 	OutageEndMs int64
+	// PublicCount is 0 unless the number of covered patients is secret, because it shows how many have spent their
+	// budgets. It is then an upper bound, which replaces that number wherever an appointment would reveal it.
+	PublicCount int
 }
 
 // getTurnCount returns the number of patients that a round can select.

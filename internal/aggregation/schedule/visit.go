@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -170,7 +171,7 @@ func (s *Schedule) recordVisit(visit Visit, e entry, isNewSelection bool, nowMs 
 // chooseTime returns the time of the booking b, which replaces previous.
 func (s *Schedule) chooseTime(b, previous Booking, isSelected bool, draw Draw, nowMs int64) int64 {
 	if s.fitsAllPatients() && b.Flags&flagRarelyAwake == 0 {
-		return s.plan.getUncontendedTime(s.counts.covered, draw.Time)
+		return s.plan.getUncontendedTime(cmp.Or(s.plan.PublicCount, s.counts.covered), draw.Time)
 	}
 	l, f := s.getLevel(), s.forecastArrivals(nowMs)
 	earliest, latest := l.getSlotRange(b.TurnCount)
@@ -226,8 +227,12 @@ func (s *Schedule) findVacancy(preferred, earliest, latest int) int {
 func (s *Schedule) GetUnbookedTime(draw Draw, nowMs int64) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.fitsAllPatients() {
-		return s.plan.getUncontendedTime(s.counts.covered, draw.Time)
+	patientCount, fitsAll, rate := s.counts.covered, s.fitsAllPatients(), s.getLevel().rate
+	if count := s.plan.PublicCount; count > 0 {
+		patientCount, fitsAll, rate = count, count <= s.plan.CohortSize, float64(s.plan.CohortSize)/float64(count)
 	}
-	return s.plan.getTurnTime(level{rate: s.getLevel().rate}.findPreferredTurn(s.plan.Timing, 0, nowMs, draw))
+	if fitsAll {
+		return s.plan.getUncontendedTime(patientCount, draw.Time)
+	}
+	return s.plan.getTurnTime(level{rate: rate}.findPreferredTurn(s.plan.Timing, 0, nowMs, draw))
 }

@@ -68,6 +68,19 @@ func (v *View) CoversMoreThan(studyID uint32, round consent.Round, timeMs int64,
 	return coveredCount > count
 }
 
+// CountGrants returns the number of mandates that were ever granted in a study.
+func (v *View) CountGrants(studyID uint32) (count int) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if counts := v.current.snapshotGrantCounts; studyID-1 < uint32(len(counts)) {
+		count = int(counts[studyID-1])
+	}
+	if study := v.current.studies[studyID]; study != nil {
+		count = max(count, len(study.devices.patients))
+	}
+	return count
+}
+
 // ListFirstDevices returns, by mandate index, the first device that each mandate names.
 func (v *View) ListFirstDevices(studyID uint32) []protocol.ID {
 	v.mu.RLock()

@@ -44,6 +44,8 @@ type state struct {
 	// closeTimesMs holds the close times of the open rounds in ascending order.
 	closeTimesMs []int64
 	grants       recentGrants
+	// snapshotGrantCounts include the mandates that the snapshot omitted.
+	snapshotGrantCounts []uint32
 }
 
 type study struct {
@@ -85,6 +87,7 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 	defer v.mu.Unlock()
 	if message.GetSnapshotStart() {
 		v.pending = newState()
+		v.pending.snapshotGrantCounts = message.GetGrantCounts()
 	}
 	if message.Position != nil && message.GetPosition() < v.current.position {
 		if message.GetSnapshotStart() || v.pending != v.current {

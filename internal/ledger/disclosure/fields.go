@@ -62,9 +62,9 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 
 	"AmendTermsResponse": {public: "study", participation: "covering_count uncovered_count editorial_uncovered_count"},
 	"GetRoundProgressResponse": {
-		readerOnly: `study time_ms unreachable_aggregator_count uploads_withheld mandates ready_aggregator_count cohort_capacity
+		readerOnly: `study time_ms unreachable_aggregator_count uploads_withheld mandates ready_aggregator_count
 			diagnostics follows_restore lacks_disk_space`,
-		participation: "counts",
+		participation: "counts cohort_capacity",
 	},
 	"CreateStudyResponse":     {public: "study"},
 	"SetStudyStateResponse":   {public: "study"},

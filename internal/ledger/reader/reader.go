@@ -28,8 +28,8 @@ var (
 type Source interface {
 	// ReadSnapshot calls read with the current state, which is valid only during the call. patient may be nil.
 	ReadSnapshot(patient *protocol.PatientID, read func(*Snapshot) error) error
-	// CountGrants returns the number of mandates that were ever granted.
-	CountGrants() uint64
+	// CountGrants returns the number of mandates that were ever granted in each study, in the order of their IDs.
+	CountGrants() []uint32
 	// SetFirstIndexes sets each first_index_offset, which never changes and which no row has.
 	SetFirstIndexes(granted []*fedfencev1.ViewMandate) error
 }

@@ -27,7 +27,7 @@ func (r *Reader) SendChanges(ctx context.Context, afterPosition uint64, send fun
 		return 0, err
 	}
 	backlogCount := h.Position - min(afterPosition, h.Position)
-	if afterPosition == 0 || afterPosition < h.ArchivedPosition || backlogCount >= r.Limits.MinSnapshotBacklog && backlogCount > r.source.CountGrants() {
+	if afterPosition == 0 || afterPosition < h.ArchivedPosition || backlogCount >= r.Limits.MinSnapshotBacklog && backlogCount > r.countAllGrants() {
 		if err := stream.addSnapshot(ctx, h); err != nil {
 			return 0, err
 		}
@@ -42,6 +42,13 @@ func (r *Reader) SendChanges(ctx context.Context, afterPosition uint64, send fun
 	position := max(afterPosition, h.Position)
 	stream.message.Position = &position
 	return position, stream.sendMessage()
+}
+
+func (r *Reader) countAllGrants() (totalCount uint64) {
+	for _, count := range r.source.CountGrants() {
+		totalCount += uint64(count)
+	}
+	return totalCount
 }
 
 // readHead returns a snapshot without rows.
@@ -118,7 +125,7 @@ func (c *changeStream) addMandate(row schema.MandateRow) error {
 // snapshot for each message, and so omits mandates that end meanwhile. Adding the
 // changes from h to a later head then makes the view exact.
 func (c *changeStream) addSnapshot(ctx context.Context, h *Snapshot) error {
-	c.message.SnapshotStart = true
+	c.message.SnapshotStart, c.message.GrantCounts = true, c.reader.source.CountGrants()
 	if err := c.addStudies(ctx, h.ListStudiesChangedAfter(0)); err != nil {
 		return err
 	}

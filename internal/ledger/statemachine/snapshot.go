@@ -59,13 +59,13 @@ func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummar
 	return summary
 }
 
-func (source snapshotSource) CountGrants() (grantCount uint64) {
+func (source snapshotSource) CountGrants() (grantCounts []uint32) {
 	r := source.ledger.lockRules()
 	defer r.store.tableMutex.RUnlock()
 	for i := range r.store.mandates {
-		grantCount += uint64(len(r.store.mandates[i].firstIndexes))
+		grantCounts = append(grantCounts, uint32(len(r.store.mandates[i].firstIndexes)))
 	}
-	return grantCount
+	return grantCounts
 }
 
 func (source snapshotSource) SetFirstIndexes(granted []*fedfencev1.ViewMandate) error {
