@@ -25,12 +25,17 @@ type diskProgress struct {
 	// unappliedTicks is how long the log has had entries after appliedIndex.
 	unappliedTicks int
 	appliedIndex   uint64
+	// ledTerm is the last term in which this process led, or 0.
+	ledTerm uint64
 }
 
 func (c *Core) tickDiskProgress() {
 	p := &c.diskProgress
 	if c.writes.inFlight != nil {
 		p.writeTicks++
+	}
+	if c.leadership != nil {
+		p.ledTerm = c.leadership.term
 	}
 	p.unappliedTicks++
 	if applied := c.applies.appliedIndex; applied != p.appliedIndex || applied >= c.log.getLastEntry().Index {
@@ -54,6 +59,10 @@ func (c *Core) getReportedLastEntry() *peerv1.EntryID {
 		if pending != nil && len(pending.record.Entries) > 0 {
 			index = min(index, pending.record.Entries[0].Index-1)
 		}
+	}
+	// A leader also knows that no entry of its own term beyond its commit index was committed in that term.
+	for index > c.log.hardState.Commit && c.log.getEntryID(index).Term == c.diskProgress.ledTerm {
+		index--
 	}
 	return c.log.getEntryID(max(index, c.log.hardState.Commit))
 }

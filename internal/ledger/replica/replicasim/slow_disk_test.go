@@ -143,6 +143,24 @@ func TestEntryThatOnlyAStalledLeaderHasInMemoryBlocksNoElection(t *testing.T) {
 	})
 }
 
+func TestEntryThatOnlyAStalledLeaderHasSyncedBlocksNoElection(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.enrollPatients(replicas[0], 3)
+		for _, follower := range replicas[1:] {
+			follower.CrashProcess()
+		}
+		s.startWrite(replicas[0], s.newEnrollment(s.newID()))
+		s.RunFor(2 * time.Second)
+		replicas[0].DiskStalled = true
+		for _, follower := range replicas[1:] {
+			follower.StartProcess()
+		}
+		s.waitForWrite(5*time.Second, replicas[1])
+		s.checkHistory(replicas[1:]...)
+	})
+}
+
 func TestStalledReplicaGetsNoRepeatedAppends(t *testing.T) {
 	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
 		replicas := s.listByRole()
