@@ -61,6 +61,26 @@ func TestUploadIsNotRetriedAfterAnotherProcessRevokes(t *testing.T) {
 	p.requireNoMandates()
 }
 
+func TestParticipantLearnsThatItsMandateEndedElsewhere(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	_, participant := p.startProcess(trainConstant)
+	participant.AllStudies, participant.Study = false, 1
+	participant.Patient = mustSucceed(p.mock.newClient(t, client.Options{}).RestorePatient(p.pairing.Patient, p.patientKey, p.portal.GetState()))
+	p.mock.runLocked(func() { p.mock.refusalCode = protocol.CodeNotCovered })
+	for refusalCount := 1; refusalCount <= 16; refusalCount++ {
+		_, err := participant.Participate(t.Context())
+		requireRefusal(t, err, protocol.CodeNotCovered)
+		require.Equal(t, refusalCount < 16, hasMandate(participant.Patient))
+		if refusalCount == 4 {
+			mustSucceed(p.portal.Revoke(t.Context(), 1))
+		}
+	}
+	require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate)
+	p.requireCounts(0, 2)
+}
+
 func TestSessionReadsTheMandatesAfterTheirFileIsDamaged(t *testing.T) {
 	t.Parallel()
 	p := newTestPhone(t)

@@ -30,6 +30,7 @@ type Participant[F any] struct {
 	// fields that the round asks for and the mandate permits.
 	ReadField func(name string) (F, error)
 	// ReadColumns, if set, replaces ReadField. It must read only the field's listed columns.
+	// Without it, the device skips every round once an amendment has removed a column.
 	ReadColumns func(protocol.Field) (F, error)
 	// IsEligible, if set, reports whether the device has records that meet the signed terms.
 	// It is called once per grant, before any check-in. Terms with criteria require it.
@@ -51,6 +52,8 @@ type Participant[F any] struct {
 	// DeclinesRound, if set, reports whether to give up a selection, before any data is read or any
 	// budget is spent. It must not depend on the patient's data.
 	DeclinesRound func(study uint32) bool
+	// CheckRound, if set, returns an error to skip a round that the device cannot serve with any data. The same conditions apply.
+	CheckRound func(*Selection) error
 	// LinkingReadInterval is that of SessionConfig.
 	LinkingReadInterval time.Duration
 	// OnMandate, if set, receives each mandate when the participant first sees it.

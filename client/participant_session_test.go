@@ -164,7 +164,7 @@ func TestBudgetIsStoredBeforeTrainingAndAnotherProcessCanRevoke(t *testing.T) {
 	p.joinStudy(1)
 	var spent uint64
 	p.runSessionAfter(0, func(ctx context.Context, task *client.TrainingTask[string]) (client.Update, error) {
-		assert.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)(1, func(s *client.Spending) { spent = s.Spent }))
+		assert.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)("1", func(s *client.Spending) { spent = s.Spent }))
 		p.revokeOffline(1)
 		return trainConstant(ctx, task)
 	})
@@ -206,7 +206,7 @@ func TestUncoveredDeviceAtItsBudgetAsksTheLedgerOnce(t *testing.T) {
 	p.joinStudy(1)
 	p.runSessionAfter(0, trainConstant)
 	p.runSessionAfter(20*time.Minute, trainConstant)
-	require.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)(1, func(s *client.Spending) { s.Spent *= 1000 }))
+	require.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)("1", func(s *client.Spending) { s.Spent *= 1000 }))
 	p.mock.runLocked(func() { p.mock.refusalCode = protocol.CodeNotCovered })
 	for range 3 {
 		p.runSessionAfter(time.Hour, trainConstant)
@@ -240,7 +240,7 @@ func TestDeviceFindsItsBudgetSpentInAStudyThatOpensNoRound(t *testing.T) {
 	p.joinStudy(1)
 	p.runSessionAfter(0, trainConstant)
 	p.recordedSpending.Store(1000 * newPrivateTerms().Privacy.Charge)
-	require.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)(1, func(s *client.Spending) { s.Spent *= 1000 }))
+	require.NoError(t, client.NewSpendingStore(p.getStatePath(), p.pairing.Patient)("1", func(s *client.Spending) { s.Spent *= 1000 }))
 	p.mock.runLocked(func() { p.mock.refusalCode = protocol.CodeNoOpenRound })
 	p.clockOffset += time.Hour
 	_, participant := p.startProcess(trainConstant)

@@ -86,8 +86,9 @@ func TestRemovedColumnIsNotRead(t *testing.T) {
 	narrower := newPrivateTerms()
 	narrower.Fields[0].Columns = []string{"lead_2"}
 	p.mock.setRoundTerms(t, narrower)
-	_, err := p.Participate(t.Context())
+	outcome, err := p.Participate(t.Context())
 	require.ErrorContains(t, err, "needs ReadColumns")
+	require.False(t, outcome.Uploaded)
 	require.Empty(t, p.readFields)
 	var readFields []protocol.Field
 	p.ReadColumns = func(field protocol.Field) (string, error) {

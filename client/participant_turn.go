@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -33,15 +35,67 @@ func (s *participantSession[F]) runTurn(result CheckInResult, outcome *Outcome) 
 	}
 	defer stopWatching()
 	t, terms, err := s.startTurn(mandate, result)
-	if result.NeedsBudgetCheck && t.terms.current != nil && t.isBudgetExhausted(ctx, t.terms.current.Privacy) {
-		return ErrBudgetExhausted
-	} else if err != nil {
+	if err != nil {
+		if t.Participant == nil {
+			return err
+		}
+		cause := t.findRefusalCause(s.ctx, mandate, result)
+		if errors.Is(cause, ErrMandateExpired) {
+			s.recordExpiry(mandate)
+		}
+		if cause != nil {
+			return fmt.Errorf("%w: %w", cause, err)
+		}
 		return err
 	}
 	if s.DeclinesRound != nil && s.DeclinesRound(result.Study) {
 		return ErrDeclined
 	}
 	return t.contributeUpdate(ctx, selection, terms, outcome)
+}
+
+// findRefusalCause asks the ledger after the few refusals that need a check. It returns why the device must stop, or nil.
+func (t *turn[F]) findRefusalCause(ctx context.Context, mandate Mandate, result CheckInResult) error {
+	var spending Spending
+	var mayBeExhausted bool
+	if (result.NeedsBudgetCheck || result.needsMandateCheck) && t.terms.current != nil {
+		spending, _ = t.Patient.getSpending(t.study) // The next charge reports the error.
+		mayBeExhausted = !t.terms.current.Privacy.AllowsContribution(spending.Spent)
+	}
+	if !mayBeExhausted && !result.needsMandateCheck {
+		return nil
+	}
+	// After an error, a later refusal leads to another check.
+	response, _ := t.Patient.listDeviceMandates(ctx, t.Device.key, []CallOption{MaxAttempts(mandateReadAttemptCount)})
+	switch listed := findListedMandate(response, t.study); {
+	case response == nil:
+	case listed == nil && consent.IsExpired(mandate.Grant.ExpiryMs, response.GetCluster().GetTimeMs()):
+		return ErrMandateExpired
+	case listed == nil:
+		// After a storage failure, the next process asks again.
+		_ = t.Patient.updateState(func(state *PatientState) { state.dropMandate(mandate.Position) })
+		return ErrNoMandate
+	case mayBeExhausted && !t.terms.current.Privacy.AllowsContribution(listed.GetSpent()+spending.Unrecorded):
+		return ErrBudgetExhausted
+	}
+	return nil
+}
+
+func findListedMandate(response *fedfencev1.ListDeviceMandatesResponse, study uint32) *fedfencev1.DeviceMandate {
+	for _, listed := range response.GetMandates() {
+		if grant, ok := parseStoredWrite(listed.GetGrant()).(*protocol.Grant); ok && grant.Study == study {
+			return listed
+		}
+	}
+	return nil
+}
+
+func (s *participantSession[F]) recordExpiry(mandate Mandate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if study := s.studies[mandate.Grant.Study]; study != nil && study.mandate.Position == mandate.Position {
+		study.expiryTime = time.Now()
+	}
 }
 
 // startTurn returns the round's terms, after checking the assignment against the mandate.
@@ -74,6 +128,9 @@ func (t *turn[F]) checkCancellation(ctx context.Context) error {
 func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, outcome *Outcome) error {
 	compute, err := t.chooseComputation(selection, terms)
 	if err != nil {
+		return err
+	}
+	if err := t.checkCapabilities(selection, terms); err != nil {
 		return err
 	}
 	if t.DisconnectWhileTraining {

@@ -41,7 +41,7 @@ type Patient struct {
 	statePath    string
 	statePathErr error
 	// spending is used unless spendingStore or statePath is set.
-	spending      map[uint32]Spending
+	spending      map[string]Spending
 	spendingStore SpendingStore
 }
 

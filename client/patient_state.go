@@ -165,6 +165,13 @@ func (s *PatientState) recordRejection(write *fedfencev1.SignedPayload, payload 
 	}
 }
 
+// dropMandate records that the mandate at position has ended, by a write whose position is unknown.
+func (s *PatientState) dropMandate(position uint64) {
+	if index := slices.IndexFunc(s.Studies, func(known StudyConsent) bool { return known.Position == position }); index >= 0 {
+		s.Studies[index].Grant = nil
+	}
+}
+
 func (p *Patient) parseOwnWrite(write *fedfencev1.SignedPayload) (protocol.Payload, error) {
 	payload, err := protocol.ParsePayload(write.GetPayload())
 	if err != nil {

@@ -185,6 +185,17 @@ func TestAuditCorrectsAWrongClockAndMergesPages(t *testing.T) {
 	}
 }
 
+func TestAccountClosureIsNotSentToAReplicaThatMayIgnoreIt(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	mock.serveHandler(connect.NewUnaryHandlerSimple(fedfencev1connect.StudyServiceGetClusterInfoProcedure,
+		func(context.Context, *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
+			return &fedfencev1.GetClusterInfoResponse{Cluster: &fedfencev1.ClusterInfo{ClusterVersion: 1}}, nil
+		}))
+	_, err := mock.newClient(t, client.Options{}).CloseAccount(t.Context(), protocol.NewID())
+	require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION), "error: %v", err)
+}
+
 func TestWriteBatchStaysWithinTheServerLimits(t *testing.T) {
 	t.Parallel()
 	mock := startMockExchange(t)

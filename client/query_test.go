@@ -30,7 +30,7 @@ func TestDeviceDeclinesAQueryBeforeItReadsOrSpends(t *testing.T) {
 			t.Parallel()
 			p, _ := newPrivateParticipant(t, trainConstant)
 			var spending client.Spending
-			p.Patient.PersistSpendingWith(func(_ uint32, update func(*client.Spending)) error {
+			p.Patient.PersistSpendingWith(func(_ string, update func(*client.Spending)) error {
 				update(&spending)
 				return nil
 			})

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -28,6 +29,16 @@ func (c *Client) RevokePatient(ctx context.Context, id protocol.PatientID, optio
 // CloseAccount ends all mandates of a patient, and makes the ledger reject every later grant. It
 // cannot be undone. The patient's keys still read the audit. It requires the registrar role.
 func (c *Client) CloseAccount(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
+	// A replica of cluster version 1 would ignore closes_account, and acknowledge a plain revocation.
+	info, err := c.GetClusterInfo(ctx, options...)
+	if err != nil {
+		return nil, err
+	}
+	if version := info.GetClusterVersion(); version < 2 {
+		return nil, &RejectionError{&fedfencev1.Rejection{
+			Reason: fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION, Message: fmt.Sprintf("the cluster version is %d, and a closure needs 2: upgrade every replica", version),
+		}}
+	}
 	return c.revokePatient(ctx, &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:], ClosesAccount: true}, options)
 }
 
@@ -47,6 +58,15 @@ func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, ke
 func (c *Client) DisablePatientKey(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
 	response, err := c.RotatePatientKey(ctx, id, protocol.GetDisabledKey(), options...)
 	return response.GetReceipt(), err
+}
+
+// ReservePatientID enrolls an ID without a usable key, which cancels its first enrollment code.
+// It does nothing for an enrolled patient. It requires the registrar role.
+func (c *Client) ReservePatientID(ctx context.Context, id protocol.PatientID, options ...CallOption) error {
+	if _, err := c.EnrollPatient(ctx, id, protocol.GetDisabledKey(), options...); !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS) {
+		return err
+	}
+	return nil
 }
 
 // newRequestID returns the ID that makes all attempts of one call the same command.

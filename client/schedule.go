@@ -105,8 +105,8 @@ type studySchedule struct {
 	FailureCount int32 `json:"failure_count,omitempty"`
 	// NoRoundCount counts the refusals with protocol.CodeNoOpenRound since the latest selection.
 	NoRoundCount uint32 `json:"no_round_count,omitempty"`
-	// IsUncovered is set from a refusal with protocol.CodeNotCovered until the next selection.
-	IsUncovered bool `json:"uncovered,omitempty"`
+	// UncoveredCount counts those with protocol.CodeNotCovered.
+	UncoveredCount uint32 `json:"uncovered_count,omitempty"`
 
 	// isRequested is set while a request names the study, and isSelected from a selection until its upload.
 	isRequested, isSelected, isOffline, isSkipped bool
@@ -212,17 +212,21 @@ func (s *studySchedule) skipRounds(bound time.Duration) {
 
 // recordCoverage takes the error of a check-in, or nil for a selection. A study whose budgets
 // are all spent opens no round, so the budget is also checked after 1, 2, 4 and so on such refusals.
-func (s *studySchedule) recordCoverage(err error) (needsBudgetCheck bool) {
+// A new mandate is refused until the next round, and a pause refuses every device. So the
+// mandate is checked after 4, 16, 64 and so on refusals, and in a pause from the 16th.
+func (s *studySchedule) recordCoverage(err error) (needsBudgetCheck, needsMandateCheck bool) {
+	isPowerOfFour := func(count uint32) bool { return bits.OnesCount32(count) == 1 && bits.TrailingZeros32(count)%2 == 0 }
 	switch {
 	case err == nil:
-		s.IsUncovered, s.NoRoundCount = false, 0
+		s.UncoveredCount, s.NoRoundCount = 0, 0
 	case isRefusal(err, protocol.CodeNoOpenRound):
 		s.NoRoundCount++
-		return bits.OnesCount32(s.NoRoundCount) == 1
+		return bits.OnesCount32(s.NoRoundCount) == 1, s.NoRoundCount >= 16 && isPowerOfFour(s.NoRoundCount)
 	case isRefusal(err, protocol.CodeNotCovered):
-		needsBudgetCheck, s.IsUncovered = !s.IsUncovered, true
+		s.UncoveredCount++
+		return s.UncoveredCount == 1, s.UncoveredCount >= 4 && isPowerOfFour(s.UncoveredCount)
 	}
-	return needsBudgetCheck
+	return false, false
 }
 
 // recordResult schedules the check-in that follows a selection or an error.

@@ -39,6 +39,8 @@ type CheckInResult struct {
 	Err       error
 	// NeedsBudgetCheck marks the few refusals after which a device checks whether its budget is spent.
 	NeedsBudgetCheck bool
+	// needsMandateCheck marks those after which it asks the ledger whether its mandate has ended.
+	needsMandateCheck bool
 	// ScheduledTime is when the study became due, or the time of the request if that is earlier.
 	ScheduledTime time.Time
 	// Attempts are those of the request, which may be the upload of another study.

@@ -216,7 +216,7 @@ func (c *sessionCheckIn) finishCheckIn(requestErr error) {
 			}
 			study.isRequested, study.isSelected = false, entry.result.Selection != nil
 			if entry.hasResult() && study.Position == entry.result.Position {
-				entry.result.NeedsBudgetCheck = study.recordCoverage(entry.result.Err)
+				entry.result.NeedsBudgetCheck, entry.result.needsMandateCheck = study.recordCoverage(entry.result.Err)
 				study.recordResult(entry.result.Selection, entry.result.Err, cmp.Or(c.replyTime, time.Now()))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -26,24 +27,39 @@ type Spending struct {
 
 // SpendingStore calls update on the stored Spending of a study, or on the zero
 // value, and durably stores the result. Calls must not interleave.
-type SpendingStore func(study uint32, update func(*Spending)) error
+// study is the study's name, or its decimal ID while the device does not know the name.
+type SpendingStore func(study string, update func(*Spending)) error
 
 type spendingFile struct {
 	FormatVersion int `json:"format_version"`
-	// Studies has keys of the form PATIENT_ID/STUDY_ID, because a device can be linked to another patient.
-	Studies map[string]Spending `json:"studies"`
+	// Studies has keys of the form PATIENT_ID/STUDY, because a device can be linked to another patient.
+	Studies map[string]storedSpending `json:"studies"`
+}
+
+type storedSpending struct {
+	Spending
+	// ClusterText is empty in an entry that the Python library of an earlier release wrote before the first charge.
+	ClusterText string `json:"cluster_id"`
 }
 
 // NewSpendingStore returns the file PATH.spent as a store. It is a separate file, so that training never rewrites one that holds keys.
 func NewSpendingStore(path string, patient protocol.PatientID) SpendingStore {
 	const formatVersion = 1
 	path = jsonfile.ResolvePath(jsonfile.ResolvePath(path) + ".spent")
-	return func(study uint32, update func(*Spending)) error {
-		content, key := spendingFile{formatVersion, map[string]Spending{}}, fmt.Sprintf("%s/%d", patient, study)
+	return func(study string, update func(*Spending)) error {
+		content, key := spendingFile{formatVersion, map[string]storedSpending{}}, fmt.Sprintf("%s/%s", patient, study)
 		err := jsonfile.UpdateValue(path, formatVersion, &content, func() error {
-			spending := content.Studies[key]
-			if update(&spending); spending != content.Studies[key] {
-				content.Studies[key] = spending
+			stored := content.Studies[key]
+			if stored.ClusterText != "" {
+				if err := stored.Cluster.UnmarshalText([]byte(stored.ClusterText)); err != nil {
+					return err
+				}
+			}
+			spending := stored.Spending
+			if update(&spending); spending == (Spending{}) {
+				delete(content.Studies, key)
+			} else {
+				content.Studies[key] = storedSpending{spending, spending.Cluster.String()}
 			}
 			return nil
 		})
@@ -57,7 +73,33 @@ func NewSpendingStore(path string, patient protocol.PatientID) SpendingStore {
 // PersistSpendingWith replaces the default store. Call it before a Participant runs.
 func (p *Patient) PersistSpendingWith(store SpendingStore) { p.spendingStore = store }
 
+// updateSpending uses the study's name, because a restore reuses IDs. It first moves any count that is stored under the ID.
 func (p *Patient) updateSpending(study uint32, update func(*Spending)) error {
+	id, name := strconv.FormatUint(uint64(study), 10), p.GetState().findStudyName(study)
+	if name == "" {
+		return p.updateStoredSpending(id, update)
+	}
+	var unnamed Spending
+	if err := p.updateStoredSpending(id, func(s *Spending) { unnamed = *s }); err != nil {
+		return err
+	}
+	if unnamed != (Spending{}) {
+		err := p.updateStoredSpending(name, func(s *Spending) {
+			if *s == (Spending{}) || unnamed.Spent > s.Spent {
+				*s = unnamed
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if err := p.updateStoredSpending(id, func(s *Spending) { *s = Spending{} }); err != nil {
+			return err
+		}
+	}
+	return p.updateStoredSpending(name, update)
+}
+
+func (p *Patient) updateStoredSpending(study string, update func(*Spending)) error {
 	if p.spendingStore != nil {
 		return p.spendingStore(study, update)
 	}
@@ -67,7 +109,7 @@ func (p *Patient) updateSpending(study uint32, update func(*Spending)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.spending == nil {
-		p.spending = make(map[uint32]Spending)
+		p.spending = make(map[string]Spending)
 	}
 	spending := p.spending[study]
 	update(&spending)
@@ -115,25 +157,13 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 	return errors.Join(refusal, err)
 }
 
-// isBudgetExhausted reports whether the ledger confirms the device's own count of that.
-func (t *turn[F]) isBudgetExhausted(ctx context.Context, privacy protocol.Privacy) bool {
-	spending, err := t.Patient.getSpending(t.study)
-	if err != nil || privacy.AllowsContribution(spending.Spent) {
-		return false
-	}
-	recorded, err := t.fetchRecordedSpending(ctx)
-	return err == nil && !privacy.AllowsContribution(recorded+spending.Unrecorded)
-}
-
 func (t *turn[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
 	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, nil)
 	if err != nil {
 		return 0, fmt.Errorf("read the spent privacy budget: %w", err)
 	}
-	for _, listed := range response.GetMandates() {
-		if grant, ok := parseStoredWrite(listed.GetGrant()).(*protocol.Grant); ok && grant.Study == t.study {
-			return listed.GetSpent(), nil
-		}
+	if listed := findListedMandate(response, t.study); listed != nil {
+		return listed.GetSpent(), nil
 	}
 	return 0, ErrNoMandate
 }

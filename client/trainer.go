@@ -190,8 +190,27 @@ func (t *turn[F]) readField(field protocol.Field) (values F, err error) {
 	if t.ReadColumns != nil {
 		return t.ReadColumns(field)
 	}
-	if t.terms.hasRemovedColumns(field) {
-		return values, errors.New("an amendment has removed some of its columns, so the participant needs ReadColumns")
-	}
 	return t.ReadField(field.Name)
+}
+
+// checkCapabilities decides without patient data, so a device that declines reveals nothing and spends no budget.
+func (t *turn[F]) checkCapabilities(selection *Selection, terms *protocol.Terms) error {
+	for _, name := range selection.Scope.Fields {
+		if field, _ := terms.FindField(name); t.ReadColumns == nil && t.terms.hasRemovedColumns(field) {
+			return fmt.Errorf("an amendment has removed columns of the field %s, so the participant needs ReadColumns", name)
+		}
+	}
+	if t.CheckRound != nil {
+		return t.CheckRound(selection)
+	}
+	return nil
+}
+
+// ParseModelMetadata returns the metadata of the assigned model.
+func (s *Selection) ParseModelMetadata() (map[string]string, error) {
+	model, err := tensor.ParseModel(tensor.DecodeDownload(s.Model))
+	if err != nil {
+		return nil, fmt.Errorf("parse assigned model: %w", err)
+	}
+	return model.Metadata, nil
 }

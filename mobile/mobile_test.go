@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -130,6 +131,21 @@ func TestCancelEndsTrainingAndALaterSessionSendsAnOfflineRevocation(t *testing.T
 		_, err := device.NewSession(2000).Run()
 		return err == nil && !device.HasPendingRevocation()
 	}, clustertest.TestTimeout, clustertest.PollInterval)
+}
+
+func TestSessionWithoutATrainerSkipsAnOwnModel(t *testing.T) {
+	model, err := filepath.Abs("../examples/device/initial.safetensors")
+	require.NoError(t, err)
+	_, startApp := startLinkedDevice(t,
+		"terms: {purpose: research, currency: USD, compensation: 5, description: Text., fields: [dose]}\nmodel: {file: "+model+"}", newFixedSource(1))
+	device, log := startApp(), ""
+	for deadline := time.Now().Add(clustertest.TestTimeout); !strings.Contains(log, "no Trainer"); time.Sleep(clustertest.PollInterval) {
+		require.True(t, time.Now().Before(deadline), log)
+		result, err := device.NewSession(5000).Run()
+		require.NoError(t, err)
+		require.Zero(t, result.UpdateCount, result.Log)
+		log = result.Log
+	}
 }
 
 func TestSignerMustMatchItsP256Key(t *testing.T) {

@@ -83,6 +83,26 @@ func (c *computations) serveRounds(participant *client.Participant[struct{}], pa
 	train.Device{ReadTable: c.readTable, Seed: rand.Uint64(), HoldoutSalt: patient[:]}.ServeRounds(&c.builtIn)
 	participant.ReadColumns, participant.Trainer = c.builtIn.ReadColumns, client.TrainerFunc[struct{}](c.trainModel)
 	participant.IsStudyEligible, participant.EvaluateModel, participant.ReadRecords = c.hasEligibleRecord, c.evaluateModel, c.readCells
+	participant.CheckRound = c.checkRound
+}
+
+func (c *computations) checkRound(selection *client.Selection) error {
+	metadata, err := selection.ParseModelMetadata()
+	if err != nil {
+		return err
+	}
+	if _, err := train.DecodeSpec(metadata); !errors.Is(err, train.ErrNoSpec) {
+		return err
+	}
+	// A training round has no definition, and the Participant has checked any other.
+	definition, _ := query.ParseDefinition(selection.QueryKind, selection.QueryDefinition, int(selection.ParameterCount))
+	if _, isStatistics := definition.(*query.Statistics); c.trainer == nil && !isStatistics {
+		return errors.New("the model is not built in, and the session has no Trainer")
+	}
+	if evaluation, ok := definition.(*query.Evaluation); ok && evaluation.IsDetailed && len(evaluation.Classes) > 0 {
+		return fmt.Errorf("%w: it needs a prediction for each record, which a Trainer cannot give", client.ErrUnsupportedQuery)
+	}
+	return nil
 }
 
 func (c *computations) hasEligibleRecord(study uint32, terms *protocol.Terms) (bool, error) {
@@ -117,9 +137,6 @@ func isBuiltIn(input *train.Task) bool {
 
 func (c *computations) callTrainer(ctx context.Context, input *train.Task, call func(Trainer, *Task) error) (task *Task, err error) {
 	task = &Task{ctx: ctx, input: input, scores: query.Scores{Metrics: map[string]float64{}}}
-	if c.trainer == nil {
-		return task, errors.New("the model is not built in, and the session has no Trainer")
-	}
 	if task.records, err = c.readRecords(input); err != nil {
 		return task, err
 	}

@@ -142,7 +142,7 @@ model: {architecture: logistic, preset: ecg_beats}`, contributionLimit)))
 		// The device stores its first ticket before it charges the budget.
 		require.False(t, spending.Spent > 0 && process.fullHandshakeCount.Load() > 0, "full handshake after kill point %d", pointIndex-1)
 		pointIndex, resumptionCount = pointIndex+1, resumptionCount+int(process.resumptionCount.Load())
-		require.NoError(t, client.NewSpendingStore(path, p.id)(e.study.GetId(), func(stored *client.Spending) {
+		require.NoError(t, client.NewSpendingStore(path, p.id)(e.study.GetName(), func(stored *client.Spending) {
 			// So far the early points were in the first read of the mandates and the first handshake.
 			if spending.Spent == 0 && stored.Spent > 0 {
 				pointIndex = 0

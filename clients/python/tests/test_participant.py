@@ -4,6 +4,7 @@ import socket
 import threading
 import time
 from contextlib import suppress
+from datetime import timedelta
 from types import SimpleNamespace
 
 import numpy as np
@@ -230,6 +231,32 @@ def test_private_study_gets_zeros_from_failed_training_until_the_budget_is_spent
     assert (len(audit.contributions), audit.mandates[0].coverage) == (2, "budget_exhausted")
     assert audit.spent_epsilon == pytest.approx(4)
     assert audit.studies[private_study.id].terms == {1: private_study.terms}
+
+
+def test_spent_budget_follows_the_studys_name_in_a_form_that_go_reads(private_study, patient, identity_file):
+    patient.grant_consent(private_study)
+    mandate, privacy = patient.get_mandate(private_study.id), private_study.terms.privacy
+    patient.spending_file.decide_eligibility(mandate, mandate.terms, lambda _: True)
+    (entry,) = json.loads(identity_file.with_suffix(".json.spent").read_text())["studies"].values()
+    assert len(entry["cluster_id"]) == 32
+    for _ in range(2):
+        patient.spending_file.charge_budget(mandate, privacy)
+    # A restore gives the ID to another study, and another ID to this one.
+    content = json.loads(identity_file.read_text())
+    identity_file.write_text(json.dumps(content | {"study_ids": {"other": private_study.id, private_study.name: 9999}}))
+    patient.spending_file.charge_budget(mandate, privacy)
+    assert not patient.spending_file.may_be_exhausted(mandate, privacy)
+    moved = dataclasses.replace(mandate, grant=dataclasses.replace(mandate.grant, study_id=9999))
+    assert patient.spending_file.may_be_exhausted(moved, privacy)
+
+
+@pytest.mark.parametrize("expected", [NoMandateError, MandateExpiredError])
+def test_participant_learns_from_the_ledger_that_its_mandate_has_ended(cluster, study, patient, expected):
+    patient.grant_consent(study, expiry=timedelta(milliseconds=1) if expected is MandateExpiredError else None)
+    if expected is NoMandateError:
+        cluster.run_command("patient", "revoke", "--patient", patient.id.hex())
+    with pytest.raises(expected):
+        run_round(build_participant(patient, study))
 
 
 def test_device_counts_the_budget_that_a_restored_ledger_lost(private_study, patient, identity_file):

@@ -27,7 +27,7 @@ func newPatientAuditCommand() *cobra.Command {
 					return err
 				}
 				record := NewAuditRecord(subject.ID, audit)
-				record.language = display.GetLanguage(cmd)
+				record.language, record.SpentIsLowerBound = display.GetLanguage(cmd), len(subject.Exchange.Cluster().PreviousIDs) > 0
 				for i, study := range audit.GetStudies() {
 					if err := record.Studies[i].addTerms(study, record.Mandates); err != nil {
 						return err
@@ -56,8 +56,10 @@ type AuditRecord struct {
 	AuthorizedKeys []authorizedKeyRecord `json:"authorized_keys"`
 	// The embedded totals are over all studies.
 	SpendingRecord
-	BenchmarkCluster bool             `json:"benchmark_cluster"`
-	Notice           command.UserText `json:"notice"`
+	// SpentIsLowerBound is set after a restore, which loses the charges that follow its backup.
+	SpentIsLowerBound bool             `json:"spent_is_lower_bound"`
+	BenchmarkCluster  bool             `json:"benchmark_cluster"`
+	Notice            command.UserText `json:"notice"`
 
 	language string
 }

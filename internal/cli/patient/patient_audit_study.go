@@ -12,6 +12,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
+const restoredBudgetNotice = "This ledger was restored from a backup. Only the devices that contributed after that backup count what they spent then, " +
+	"so with another device you may exceed the privacy budget."
+
 // auditStudyRecord holds a patient's terms and spent budget in one study.
 type auditStudyRecord struct {
 	StudyID     uint32           `json:"study_id"`
@@ -109,14 +112,21 @@ func (s *auditStudyRecord) printTerms(writer io.Writer, language string) {
 }
 
 func (a AuditRecord) printSpending(writer io.Writer) {
+	var prefix string
+	if a.SpentIsLowerBound {
+		prefix = "at least "
+	}
 	command.PrintSection(writer, "Privacy loss, as epsilon", "STUDY\tSTATE\tREVIEW\tSPENT\tBUDGET", a.Studies, func(s auditStudyRecord) string {
 		spent := "-"
 		if s.Privacy != nil {
-			spent = display.FormatEpsilon(s.SpentEpsilon)
+			spent = prefix + display.FormatEpsilon(s.SpentEpsilon)
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s", s.StudyName, s.State, s.ReviewState, spent, s.Privacy.FormatBudget())
 	})
-	fmt.Fprintf(writer, "Total over all private studies: epsilon %s at delta %g.\n", display.FormatEpsilon(a.SpentEpsilon), privacy.Delta)
+	fmt.Fprintf(writer, "Total over all private studies: epsilon %s at delta %g.\n", prefix+display.FormatEpsilon(a.SpentEpsilon), privacy.Delta)
+	if a.SpentIsLowerBound {
+		fmt.Fprintln(writer, restoredBudgetNotice)
+	}
 	if slices.ContainsFunc(a.Contributions, func(c contributionRecord) bool { return c.Charge == 0 }) {
 		fmt.Fprintln(writer, "Some contributions had no noise. The total does not limit what those reveal.")
 	}

@@ -7,9 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const closureNotice = `These remain, under the patient ID and without a name:
@@ -38,6 +40,9 @@ be undone. A patient who returns enrolls under a new patient ID.
 			}
 			return command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
 				receipt, err := exchange.CloseAccount(ctx, id)
+				if isOnlyInvited(id, err) {
+					receipt, err = closeUnenrolledAccount(ctx, exchange, id)
+				}
 				if err != nil {
 					return fmt.Errorf("%w\nThe ledger has NOT acknowledged the closure", err)
 				}
@@ -51,4 +56,11 @@ be undone. A patient who returns enrolls under a new patient ID.
 	}
 	command.AddYesFlag(cmd)
 	return cmd
+}
+
+func closeUnenrolledAccount(ctx context.Context, exchange *client.Client, id protocol.PatientID) (*fedfencev1.Receipt, error) {
+	if err := exchange.ReservePatientID(ctx, id); err != nil {
+		return nil, err
+	}
+	return exchange.CloseAccount(ctx, id)
 }

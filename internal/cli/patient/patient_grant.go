@@ -34,6 +34,7 @@ type grantProposal struct {
 	expiryMs int64
 	// decisionState is from before the command's first wait.
 	decisionState client.PatientState
+	isRestored    bool
 }
 
 func newPatientGrantCommand() *cobra.Command {
@@ -65,7 +66,7 @@ those terms. The mandate supersedes the patient's previous one for the study.`,
 
 func fetchProposal(cmd *cobra.Command, path, nameOrID string) (proposal grantProposal, err error) {
 	err = RunWithSubject(cmd, []string{path}, func(ctx context.Context, subject AuditSubject) error {
-		proposal.decisionState = subject.patient.GetState()
+		proposal.decisionState, proposal.isRestored = subject.patient.GetState(), len(subject.Exchange.Cluster().PreviousIDs) > 0
 		now, err := command.FetchLedgerTime(ctx, subject.Exchange)
 		if err != nil {
 			return err
@@ -104,6 +105,9 @@ func (p grantProposal) printText(writer io.Writer, language string) {
 	fmt.Fprintf(writer, "Study:\t%s\nResearcher:\t%s\nReview:\t%s\nConsent ends:\t%s\n",
 		command.UserText(p.study.GetName()), command.UserText(p.study.GetOwner()), display.FormatReviewState(p.study.GetReviewState()), command.FormatTime(p.expiryMs))
 	p.terms.PrintText(writer, language)
+	if p.isRestored && consent.GetPrivacy(p.study.GetTerms()).IsPrivate() {
+		fmt.Fprintf(writer, "\n%s\n", restoredBudgetNotice)
+	}
 	display.PrintBenchmarkNotice(writer, p.study.GetBenchmarkCluster())
 	fmt.Fprintf(writer, "\nYou can revoke at any time. %s\n", display.RevocationNotice)
 }

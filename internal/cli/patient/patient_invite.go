@@ -65,6 +65,9 @@ func issueInvitation(cmd *cobra.Command, patientID string) (record InvitationRec
 			return err
 		}
 		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, lifetime)
+		if rotatedPatient != nil && isOnlyInvited(*rotatedPatient, err) {
+			err = exchange.ReservePatientID(ctx, *rotatedPatient)
+		}
 		if err != nil || rotatedPatient == nil {
 			return err
 		}
@@ -83,6 +86,11 @@ func issueInvitation(cmd *cobra.Command, patientID string) (record InvitationRec
 	record.Link = formatCodeLink(portalURL, record.Code)
 	record.PatientID, err = protocol.IDFromBytes(issued.GetPatientId())
 	return record, err
+}
+
+// isOnlyInvited reports whether err, of a call for the patient with id, means that their first enrollment code is unused.
+func isOnlyInvited(id protocol.PatientID, err error) bool {
+	return client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) && protocol.IsInvitedID(id)
 }
 
 func (r InvitationRecord) printText(writer io.Writer) {

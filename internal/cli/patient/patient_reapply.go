@@ -83,7 +83,8 @@ FILE is by default ` + accountLogName + ` in the cluster directory, to which 'in
 	}
 }
 
-// reapplyChange does nothing if the ledger has the change or a later one of its kind, or lacks the patient.
+// reapplyChange does nothing if the ledger has the change or a later one of its kind.
+// A patient who was not in the backup has no revived key, but the ID of a closed account could enroll again.
 func (r *reapplicationRecord) reapplyChange(ctx context.Context, exchange *client.Client, change accountChange) error {
 	audit, err := exchange.GetConsentHistory(ctx, change.PatientID)
 	isKeyReplaced := slices.ContainsFunc(audit.GetRevocations(), func(revocation *fedfencev1.AuditRevocation) bool {
@@ -91,20 +92,29 @@ func (r *reapplicationRecord) reapplyChange(ctx context.Context, exchange *clien
 		return revocation.GetTimeMs() >= change.TimeMs &&
 			(kind == fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION || kind == fedfencev1.RevocationKind_REVOCATION_KIND_KEY_DISABLED)
 	})
-	switch {
-	case client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND):
+	wasRestored := slices.ContainsFunc(audit.GetRevocations(), isRestore)
+	switch isUnknown := client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND); {
+	case isUnknown && change.IsClosure:
+		if _, err = closeUnenrolledAccount(ctx, exchange, change.PatientID); err == nil {
+			r.Closed = append(r.Closed, change.PatientID)
+		}
+	case isUnknown:
 		return nil
 	case err != nil:
 	case change.IsClosure && audit.GetClosureTimeMs() == 0:
 		if _, err = exchange.CloseAccount(ctx, change.PatientID); err == nil {
 			r.Closed = append(r.Closed, change.PatientID)
 		}
-	case !change.IsClosure && !isKeyReplaced:
+	case !change.IsClosure && wasRestored && !isKeyReplaced:
 		if _, err = exchange.DisablePatientKey(ctx, change.PatientID); err == nil {
 			r.Disabled = append(r.Disabled, change.PatientID)
 		}
 	}
 	return err
+}
+
+func isRestore(revocation *fedfencev1.AuditRevocation) bool {
+	return revocation.GetKind() == fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE
 }
 
 func (r *reapplicationRecord) printText(writer io.Writer) {

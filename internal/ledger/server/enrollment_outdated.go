@@ -37,7 +37,7 @@ func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGenerat
 	switch err = errors.Join(keyErr, err); {
 	case err != nil || generation == currentGeneration && bytes.Equal(registered, publicKey) && !registered.IsDisabled():
 		return err
-	case generation == 1 || isByCode:
+	case generation == 1 && !registered.IsDisabled() || isByCode:
 		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
 	}
 	return rejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")

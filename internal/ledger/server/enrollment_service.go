@@ -24,7 +24,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 	if err != nil {
 		return nil, err
 	}
-	code.patient = protocol.NewID()
+	code.patient = protocol.NewInvitedID()
 	var currentGeneration uint32
 	if len(request.GetPatientId()) > 0 {
 		if code.patient, err = protocol.IDFromBytes(request.GetPatientId()); err != nil {

@@ -37,12 +37,21 @@ func NewParticipant(config Config) (*client.Participant[struct{}], error) {
 	}
 	participant := &client.Participant[struct{}]{
 		Patient: config.Patient.Patient, Device: config.Device, AllStudies: true, IsEligible: config.hasEligibleRecord, OnOutcome: config.reportOutcome,
+		CheckRound: checkBuiltInModel,
 		OnMandate: func(mandate client.Mandate) {
 			config.Report(fmt.Sprintf("study %d: received a mandate", mandate.Grant.Study))
 		},
 	}
 	train.Device{ReadTable: config.loadTable, Seed: rand.Uint64(), HoldoutSalt: config.PatientID[:]}.ServeRounds(participant)
 	return participant, nil
+}
+
+func checkBuiltInModel(selection *client.Selection) error {
+	metadata, err := selection.ParseModelMetadata()
+	if err == nil {
+		_, err = train.DecodeSpec(metadata)
+	}
+	return err
 }
 
 func (c Config) reportOutcome(outcome client.Outcome, err error) {

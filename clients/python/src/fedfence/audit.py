@@ -83,6 +83,8 @@ class Audit:
     """By study ID."""
     closure_time_ms: int = 0
     """When the registrar closed the account, or 0."""
+    spent_is_lower_bound: bool = False
+    """Set after a restore, which loses the charges that follow its backup."""
 
     @property
     def spent_epsilon(self) -> float:
@@ -139,6 +141,7 @@ def _fetch_pages(client: Client, identity: Identity, options: JsonObject) -> Aud
         revocations=[_parse_revocation(item) for page in pages for item in page.get("revocations", [])],
         contributions=sorted(contributions, key=lambda contribution: -contribution.pinned_position),
         notice=pages[0]["notice"],
+        spent_is_lower_bound=bool(client.previous_cluster_ids),
         closure_time_ms=get_integer(pages[0], "closureTimeMs"),
         studies={item["studyId"]: _parse_study(item) for page in pages[::-1] for item in page.get("studies", [])},
     )

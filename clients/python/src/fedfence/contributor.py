@@ -13,6 +13,7 @@ from fedfence.code_errors import unwrap_client
 from fedfence.compact import allows_compact_payload, compact_payload
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device_messages import Assignment, MandateSigner
+from fedfence.encoding import get_integer
 from fedfence.errors import (
     InvalidDataError,
     MandateExpiredError,
@@ -20,13 +21,16 @@ from fedfence.errors import (
     NoMandateError,
     NotEligibleError,
     NotPermittedError,
+    RejectionError,
     TrainingCodeError,
+    UnavailableError,
     UnsupportedQueryError,
 )
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.query import Evaluation, parse_query
 from fedfence.session import Selection
+from fedfence.spending import find_listed_mandate, list_device_mandates
 from fedfence.terms import Terms
 from fedfence.training import ClientCall, FitClient, Scalar, Update, encode_answer
 from fedfence.watchdog import Watchdog
@@ -35,6 +39,8 @@ RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
 
 # The interval at which a waiting device looks for a revocation in its files.
 POLL_SECONDS = 0.5
+# Bounds how long a read of the mandates delays a check-in.
+MANDATE_READ_ATTEMPT_COUNT = 4
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
 
 _Result = TypeVar("_Result")
@@ -121,9 +127,30 @@ class Contributor:
     def compute_terms_hash(self) -> bytes:
         return self._terms.compute_hash() if self._terms else b""
 
-    def check_remaining_budget(self, mandate: Mandate) -> None:
-        if self._terms and self._terms.privacy:
-            self.patient.spending_file.check_remaining_budget(mandate, self._terms.privacy)
+    def check_refusal_cause(self, mandate: Mandate, needs_mandate_check: bool, deadline: float) -> None:
+        """Raise a NoMandateError if the ledger shows that the mandate has ended, or that its budget is spent."""
+        patient, privacy = self.patient, self._terms.privacy if self._terms else None
+        may_be_exhausted = privacy and patient.spending_file.may_be_exhausted(mandate, privacy)
+        if not may_be_exhausted and not needs_mandate_check:
+            return
+        known_hashes, limits = (
+            [mandate.grant.terms_hash] if mandate.terms else [],
+            {"deadline": deadline, "retry_budget": MANDATE_READ_ATTEMPT_COUNT},
+        )
+        try:
+            response = list_device_mandates(patient.client, patient.id, patient.device_key, known_hashes, **limits)
+        except (UnavailableError, RejectionError):
+            # The caller reports the refusal, and a later one leads to another check.
+            return
+        if listed := find_listed_mandate(response, self.study_id):
+            if privacy and may_be_exhausted:
+                patient.spending_file.check_remaining_budget(mandate, privacy, get_integer(listed, "spent"))
+        elif get_integer(response.get("cluster", {}), "timeMs") >= mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS:
+            self._expiry_times = {mandate.position: -math.inf}
+        else:
+            patient.store.apply_update(lambda state: state.drop_mandate(self.study_id, mandate.position))
+            patient.store.save_or_warn()
+        self.get_mandate()
 
     def compute_contribution(
         self, mandate: Mandate, selection: Selection, check_cancellation: Callable[[], None]

@@ -58,7 +58,6 @@ class LinkedPatient(Revoker):
             content = read_json_file(self.path, _VERSION_KEY)
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = pairing = parse_pairing_code(content["pairing_code"])
-        self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
         # The start of the latest sync_mandates, on the monotonic clock.
         self.sync_time = -math.inf
         fingerprint = compute_fingerprint(self.device_key.public_key).hex()
@@ -67,6 +66,7 @@ class LinkedPatient(Revoker):
         )
         schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
         super().__init__(client, StateStore(client, self.mandates_file, self.path, self.id), schedule_file)
+        self.spending_file = SpendingFile(self.path, client, self.id, self.device_key, self.store)
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()
         if not self.mandates_file.has_state():

@@ -39,10 +39,10 @@ class Patient(Revoker):
             raise InvalidDataError(f"the ledger has not acknowledged the key in {self.path}: repeat the enrollment")
         self.id = self._identity.patient_id
         self.device_key = self._identity.device_key
-        self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
         file = IdentityFile(self.path, client, self._identity.patient_key)
         schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
         super().__init__(client, StateStore(client, file, self.path, self.id), schedule_file)
+        self.spending_file = SpendingFile(self.path, client, self.id, self.device_key, self.store)
 
     @classmethod
     def enroll_identity(

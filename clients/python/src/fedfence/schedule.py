@@ -28,8 +28,8 @@ class StudySchedule:
     work_seconds: float = 0.0
     # Check-ins since the appointment that no aggregator could serve.
     failure_count: int = 0
-    # Set from a refusal with not_covered until the next selection.
-    is_uncovered: bool = False
+    # The refusals with not_covered since the latest selection.
+    uncovered_count: int = 0
     # Refusals with no_open_round since the latest selection.
     no_round_count: int = 0
 
@@ -97,14 +97,23 @@ class StudySchedule:
             elapsed_seconds = (now - self.appointment_time) % self.round_seconds
         self.postpone_check_in(now + self.round_seconds - elapsed_seconds)
 
-    def record_refusal(self, code: str) -> bool:
-        """Return whether to check the budget. A study whose budgets are all spent opens no round."""
+    def record_refusal(self, code: str) -> tuple[bool, bool]:
+        """Return whether to check the budget, and whether to check the mandate.
+
+        A study whose budgets are all spent opens no round. A new mandate is refused until the next round, and a pause
+        refuses every device. So the mandate is checked after 4, 16, 64 and so on refusals, and in a pause from 16.
+        """
+
+        def is_power_of_four(count: int) -> bool:
+            return count.bit_count() == 1 and count.bit_length() % 2 == 1
+
         if code == "no_open_round":
-            self.no_round_count += 1
-            return self.no_round_count.bit_count() == 1
-        is_newly_uncovered = code == "not_covered" and not self.is_uncovered
-        self.is_uncovered |= is_newly_uncovered
-        return is_newly_uncovered
+            self.no_round_count = count = self.no_round_count + 1
+            return count.bit_count() == 1, count >= 16 and is_power_of_four(count)
+        if code == "not_covered":
+            self.uncovered_count = count = self.uncovered_count + 1
+            return is_power_of_four(count), count >= 4 and is_power_of_four(count)
+        return False, False
 
     def record_failure(self, now: float, mandate_index: int, *, was_declined: bool, is_congested: bool) -> None:
         """Continue a call's backoff over rounds. In a small study, it stays below the appointment's own delay."""

@@ -49,6 +49,8 @@ class CheckInResult:
     answer: Selection | FedfenceError
     # Set for the few refusals after which the device checks whether its budget is spent.
     needs_budget_check: bool = False
+    # Set for those after which it asks the ledger whether its mandate has ended.
+    needs_mandate_check: bool = False
 
 
 class Session:
@@ -245,9 +247,9 @@ class Session:
             study.abandon_appointment(reply_time)
         if isinstance(answer, Selection):
             self.selected_ids.add(study_id)
-            study.is_uncovered, study.no_round_count = False, 0
-        needs_budget_check = isinstance(answer, RefusalError) and study.record_refusal(answer.code)
-        self.results.append(CheckInResult(self._memberships[study_id][0], answer, needs_budget_check))
+            study.uncovered_count = study.no_round_count = 0
+        checks = study.record_refusal(answer.code) if isinstance(answer, RefusalError) else (False, False)
+        self.results.append(CheckInResult(self._memberships[study_id][0], answer, *checks))
 
     def _record_failure(self, study_ids: list[int], error: RefusalError | UnavailableError) -> None:
         for study_id in study_ids:

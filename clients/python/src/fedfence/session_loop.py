@@ -14,6 +14,7 @@ from typing import Any
 
 from fedfence.consent import ALL_STUDIES, Mandate
 from fedfence.contributor import (
+    MANDATE_READ_ATTEMPT_COUNT,
     NO_MANDATE_MESSAGE,
     POLL_SECONDS,
     Contribution,
@@ -40,8 +41,6 @@ from fedfence.training import Update
 
 # After this time, a device looks again for its first record, or resends a pending revocation.
 _LOCAL_RETRY_SECONDS = 15
-# Bounds how long a read of the mandates delays a check-in.
-_MANDATE_READ_ATTEMPT_COUNT = 4
 _WAITING_REFUSALS = ("no_open_round", "not_due")
 _ROUTINE_REFUSALS = ("cohort_full", "round_closed")
 
@@ -238,7 +237,7 @@ class SessionLoop:
     def _read_mandates(self, deadline: float) -> None:
         try:
             if isinstance(self._patient, LinkedPatient):
-                self._patient.sync_mandates(deadline=deadline, retry_budget=_MANDATE_READ_ATTEMPT_COUNT)
+                self._patient.sync_mandates(deadline=deadline, retry_budget=MANDATE_READ_ATTEMPT_COUNT)
         except (UnavailableError, RejectionError) as error:
             _logger.warning("mandates were not read: %s", error)
             self._schedule.record_read_failure(time.monotonic())
@@ -307,7 +306,7 @@ class SessionLoop:
         assert contributor
         if isinstance(result.answer, FedfenceError):
             if result.needs_budget_check:
-                contributor.check_remaining_budget(mandate)
+                contributor.check_refusal_cause(mandate, result.needs_mandate_check, self._deadline)
             raise result.answer
 
         def check_cancellation() -> None:

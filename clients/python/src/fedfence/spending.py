@@ -8,11 +8,12 @@ from pathlib import Path
 from fedfence.client import Client
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
-from fedfence.encoding import JsonObject, encode_base64, get_integer
+from fedfence.encoding import ID_SIZE, JsonObject, encode_base64, get_integer
 from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
+from fedfence.state_store import StateStore
 from fedfence.terms import Terms
 
 _LOCK_TIMEOUT_SECONDS = 10.0
@@ -29,13 +30,20 @@ def list_device_mandates(
     return client.call_ledger("DeviceService/ListDeviceMandates", request, **limits)
 
 
+def find_listed_mandate(response: JsonObject, study_id: int) -> JsonObject | None:
+    listed: list[JsonObject] = response.get("mandates", [])
+    return next(
+        (item for item in listed if SignedPayload.parse_json(item["grant"]).parse_write().study_id == study_id), None
+    )
+
+
 @dataclass
 class _Spending:
     # Counts every upload until the ledger shows that no version includes it.
     spent: int = 0
     # The part of `spent` that the ledger of `cluster_id` lost in restores from backups.
     unrecorded: int = 0
-    cluster_id: str = ""
+    cluster_id: str = bytes(ID_SIZE).hex()
     # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION.
     evaluated_grant: str = ""
     eligible: bool = False
@@ -44,11 +52,14 @@ class _Spending:
 class SpendingFile:
     """The file PATH.spent, beside an identity file or a device file."""
 
-    def __init__(self, path: Path, client: Client, patient_id: bytes, device_key: PrivateKey) -> None:
+    def __init__(
+        self, path: Path, client: Client, patient_id: bytes, device_key: PrivateKey, store: StateStore
+    ) -> None:
         self._path = Path(f"{path.resolve()}.spent")
         self._client = client
         self._patient_id = patient_id
         self._device_key = device_key
+        self._store = store
 
     def decide_eligibility(self, mandate: Mandate, terms: Terms, is_eligible: Callable[[Terms], bool]) -> bool:
         """Call `is_eligible` once per grant, or the round in which a device joins would reveal a change of its records.
@@ -86,32 +97,37 @@ class SpendingFile:
         with self._update_spending(mandate) as spending:
             spending.spent = max(spending.unrecorded, spending.spent - privacy.charge)
 
-    def check_remaining_budget(self, mandate: Mandate, privacy: Privacy) -> None:
-        """Raise a BudgetExhaustedError if the ledger confirms the device's own count of that."""
+    def may_be_exhausted(self, mandate: Mandate, privacy: Privacy) -> bool:
         with self._update_spending(mandate) as spending:
-            if privacy.allows_contribution(spending.spent):
-                return
-        _check_budget(privacy, self._fetch_recorded_spending(mandate) + spending.unrecorded)
+            return not privacy.allows_contribution(spending.spent)
+
+    def check_remaining_budget(self, mandate: Mandate, privacy: Privacy, recorded: int) -> None:
+        """Raise a BudgetExhaustedError if `recorded`, which is the ledger's count, confirms the device's own."""
+        with self._update_spending(mandate) as spending:
+            _check_budget(privacy, recorded + spending.unrecorded)
 
     def _fetch_recorded_spending(self, mandate: Mandate) -> int:
-        for listed in list_device_mandates(self._client, self._patient_id, self._device_key).get("mandates", []):
-            if SignedPayload.parse_json(listed["grant"]).parse_write().study_id == mandate.grant.study_id:
-                return get_integer(listed, "spent")
+        response = list_device_mandates(self._client, self._patient_id, self._device_key)
+        if listed := find_listed_mandate(response, mandate.grant.study_id):
+            return get_integer(listed, "spent")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
 
     @contextmanager
     def _update_spending(self, mandate: Mandate) -> Iterator[_Spending]:
-        key = f"{self._patient_id.hex()}/{mandate.grant.study_id}"
+        """The key has the study's name, because a restore reuses IDs. A count under the ID moves to the name."""
+        study_id = mandate.grant.study_id
+        name = self._store.load_state(skips_errors=True).find_study_name(study_id)
+        key, id_key = (f"{self._patient_id.hex()}/{study}" for study in (name or study_id, study_id))
         with lock_file(self._path, _LOCK_TIMEOUT_SECONDS):
             with report_malformed(f"privacy budget file {self._path}"):
-                studies = read_json_file(self._path)["studies"] if self._path.exists() else {}
-                spending = _Spending(**studies.get(key, {}))
-            stored = asdict(spending)
-            yield spending
-            if asdict(spending) != stored:
-                write_json_file(
-                    self._path, {"format_version": FORMAT_VERSION, "studies": studies | {key: asdict(spending)}}
-                )
+                stored = read_json_file(self._path)["studies"] if self._path.exists() else {}
+                entries = [_Spending(**stored[known]) for known in (key, id_key) if known in stored]
+            yield (spending := max(entries, key=lambda entry: entry.spent, default=_Spending()))
+            studies = {other: entry for other, entry in stored.items() if other not in (key, id_key)}
+            if spending != _Spending():
+                studies[key] = asdict(spending)
+            if studies != stored:
+                write_json_file(self._path, {"format_version": FORMAT_VERSION, "studies": studies})
 
 
 def _check_budget(privacy: Privacy, spent: int) -> None:

@@ -87,7 +87,7 @@ func ReadList(path, keyColumn string) (*List, error) {
 
 // parseRow draws a patient ID unless the cell at patientIndex, which may be -1, has one.
 func parseRow(source csvfile.Row, copiedIndexes []int, patientIndex int) (row, error) {
-	parsed := row{cells: make([]string, len(copiedIndexes)), patient: protocol.NewID()}
+	parsed := row{cells: make([]string, len(copiedIndexes)), patient: protocol.NewInvitedID()}
 	for i, index := range copiedIndexes {
 		cell, err := source.ReadCell(index)
 		if err != nil {
