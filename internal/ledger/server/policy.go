@@ -79,7 +79,7 @@ var policies = map[string]policy{
 	rpc.StudyServiceSetStudyStateProcedure:   {lane: commandLane, roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceRollBackStudyProcedure:   {lane: transferLane, roles: researchers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout},
 	rpc.StudyServiceExcludeMandatesProcedure: {lane: commandLane, roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceRequestQueryProcedure:    {lane: commandLane, roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceRequestQueryProcedure:    {lane: transferLane, roles: researchers, maxRequestBytes: termsRequestBytes, timeout: transferTimeout},
 	rpc.StudyServiceReviewStudyProcedure:     {lane: commandLane, roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceGetClusterInfoProcedure:  {lane: lookupLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceListTermsProcedure:       {lane: scanLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
