@@ -112,6 +112,11 @@ func (p *page) waitForText(selector, text string) {
 	p.waitUntil(fmt.Sprintf("%s?.innerText.includes(%q)", showElement(selector), text))
 }
 
+func (p *page) waitUntilTextIsAbsent(selector, text string) {
+	p.t.Helper()
+	p.waitUntil(fmt.Sprintf("!%s.innerText.includes(%q)", showElement(selector), text))
+}
+
 func (p *page) countElements(selector string) int {
 	p.t.Helper()
 	return evaluateScript[int](p, fmt.Sprintf("document.querySelectorAll(%q).length", selector))

@@ -34,7 +34,7 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 		p.pressButtons("#dialog-submit")
 		p.waitForText("#status", "changed before your signature arrived")
 		require.Len(t, e.getAudit(invited.PatientID).Mandates, 1)
-		require.Contains(t, p.getText("#study-1"), "Terms changed")
+		require.Regexp(t, "(?s)Terms changed: later rounds.*had begun before this change can still include you", p.getText("#study-1"))
 		p.pressButtons("#review-1")
 		p.waitForText("dialog", "Insurance pricing")
 		p.pressButtons("#dialog-submit")

@@ -209,10 +209,7 @@ func TestRevocationFetchesNoListOfStudiesAndNoKnownTerms(t *testing.T) {
 	s := startParticipation(t)
 	s.refreshUntil("#study-1", "Taking part until")
 	s.exchange.createBeatStudy("later", "A later study", heartDescription, "USD", 5)
-	refreshPage := func() {
-		evaluateScript[bool](s.page, importModule("refresh.js")+".then(({ refreshState }) => refreshState()).then(() => true)")
-	}
-	refreshPage()
+	s.refreshState()
 	var listCount, documentCount atomic.Int32
 	s.exchange.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
 		if strings.HasSuffix(request.URL.Path, "/ListStudies") {
@@ -225,12 +222,22 @@ func TestRevocationFetchesNoListOfStudiesAndNoKnownTerms(t *testing.T) {
 	})
 	s.pressButtons("#revoke-1", "#dialog-submit")
 	s.requireRevocation()
-	refreshPage()
+	s.refreshState()
 	require.Zero(t, listCount.Load())
 	require.Zero(t, documentCount.Load())
 
 	s.pressButtons("#show-view-find")
 	s.waitForText("#study-2", "A later study")
-	refreshPage()
+	s.refreshState()
 	require.EqualValues(t, 1, documentCount.Load())
+}
+
+func TestRepeatedShowMoreKeepsPageSizeValid(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	for range 12 {
+		evaluateScript[any](s.page, importModule("refresh.js")+".then(({ showMoreContributions }) => showMoreContributions())")
+	}
+	callLedger[any](s.exchange, "patient", "revoke", "--patient", s.invited.PatientID)
+	s.refreshUntil("#study-1", "Consent revoked")
 }

@@ -47,7 +47,7 @@ func TestRecoveryCodeAddsBrowserWithoutEndingMandates(t *testing.T) {
 		require.NoError(t, err)
 		first.checkLayoutInBothLanguages("recovery-code")
 		code := first.saveRecoveryCode()
-		require.NotContains(t, evaluateScript[string](first, importModule("store.js")+".then(({ getState }) => JSON.stringify(getState()))"), code)
+		require.NotContains(t, first.getStateText(), code)
 
 		second := openPage(t, e.portalURL)
 		second.enterRecoveryCode(mistypeDigit(code))

@@ -2,6 +2,8 @@ package browser
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"testing"
 
@@ -87,5 +89,93 @@ func TestStorageOfVersion2OpensWhole(t *testing.T) {
 	e.WaitUntil("both mandates are revoked", func() bool {
 		mandates := e.getAudit(p.getText("#patient-id")).Mandates
 		return mandates[0].State == "revoked" && mandates[1].State == "revoked"
+	})
+}
+
+// updateRecord runs statements on the stored record, as a tab of an earlier release would.
+func (p *page) updateRecord(statements string) {
+	evaluateScript[bool](p, `new Promise((resolve) => { indexedDB.open('fedfence').onsuccess = resolve; }).then(({ target }) => new Promise((resolve) => {
+		const store = target.result.transaction('state', 'readwrite').objectStore('state');
+		store.get(0).onsuccess = ({ target: { result: record } }) => { `+statements+` store.put(record, 0); };
+		store.transaction.oncomplete = () => resolve(true);
+	}))`)
+}
+
+// storeReleasedRecoveryCode stores an unconfirmed code as release 1f132b5 does.
+func (p *page) storeReleasedRecoveryCode(code string) {
+	publicKey := evaluateScript[string](p, fmt.Sprintf(
+		"%s.then(({ parseRecoveryCode }) => parseRecoveryCode(%q)).then(({ signerKey }) => btoa(String.fromCharCode(...signerKey)))", importModule("codes.js"), code))
+	p.updateRecord(fmt.Sprintf("record.recoveryKeys.push(%[1]q); record.newRecoveryCode = { publicKey: %[1]q, code: %q };", publicKey, code))
+}
+
+func (p *page) getStateText() string {
+	return evaluateScript[string](p, importModule("store.js")+".then(({ getState }) => JSON.stringify(getState()))")
+}
+
+func TestRecoveryCodesOfVersion2AreKeptAndEncrypted(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	portal := e.startPortal()
+	e.proxy.blockRequests("/Write")
+	p := openPage(t, e.invitePatient().Link)
+	p.pressButtons("#enroll")
+	p.waitForText("#account", "Valid recovery codes: 0")
+	backupDirectory := e.createBackup()
+	e.proxy.unblockRequests()
+	p.waitForText("#recovery-code", "-")
+	require.NotContains(t, p.getStateText(), p.getText("#recovery-code"))
+	p.saveRecoveryCode()
+	p.updateRecord("record.recoveryKeys = record.identity.recoveryKeys; delete record.identity.recoveryKeys;")
+	code := evaluateScript[string](p, fmt.Sprintf("%s.then((codes) => codes.generateRecoveryCode({ patientId: %q, keyGeneration: 1 }))",
+		importModule("codes.js"), p.getText("#patient-id")))
+	p.storeReleasedRecoveryCode(code)
+	p.reloadPage()
+	p.waitForText("#recovery-code", code)
+	require.NotContains(t, p.getStateText(), code)
+
+	portal.stopProcess()
+	e.restoreBackup(backupDirectory)
+	e.startPortal()
+	p.refreshUntil("#status", "restored from a backup")
+	p.waitForText("#account", "Valid recovery codes: 2")
+}
+
+// A tab of release 116244a replaces the identity, and leaves the recovery codes that release 1f132b5 stored.
+func TestCancelledRecoveryCodeIsNeverAuthorizedAgain(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	cancelledCode := s.saveRecoveryCode()
+	replacement := s.exchange.invitePatient("--patient", s.invited.PatientID)
+	s.refreshUntil("#status", "Your key was replaced")
+	s.typeText("#code", replacement.Code)
+	s.pressButtons("#enroll")
+	s.saveRecoveryCode()
+	s.storeReleasedRecoveryCode(cancelledCode)
+	s.reloadPage()
+	s.pressButtons("#create-recovery-code")
+	require.NotEqual(t, cancelledCode, s.saveRecoveryCode())
+	s.refreshState()
+	require.Contains(t, s.getText("#account"), "Valid recovery codes: 2")
+	require.NotContains(t, s.getStateText(), cancelledCode)
+}
+
+func TestBrowserDoesNotReturnToPageOfEarlierRelease(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		e := startExchange(t, 1)
+		e.startPortal()
+		p := openPage(t, e.portalURL+"/#")
+		p.waitUntil("navigator.serviceWorker.ready.then(({ active }) => active.state === 'activated')")
+		// Both earlier releases serve their worker at this path only.
+		e.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			if request.URL.Path != "/service-worker.js" {
+				http.NotFound(writer, request)
+				return
+			}
+			writer.Header().Set("Content-Type", "text/javascript")
+			_, _ = io.WriteString(writer, "self.addEventListener('install', () => self.skipWaiting());")
+		})
+		require.False(t, evaluateScript[bool](p, "navigator.serviceWorker.ready.then((registration) => registration.update()).then(() => true, () => false)"))
+		p.reloadPage()
+		p.waitForText("#enrollment", "Enroll in this browser")
 	})
 }

@@ -87,3 +87,25 @@ func TestStorageFailureDoesNotPreventRevocation(t *testing.T) {
 		require.Contains(t, s.getText("#status"), "This browser cannot store data")
 	})
 }
+
+func TestLinkOfKeyReplacementOrNewAccountLeadsToEnrollment(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	e := s.exchange
+	e.proxy.blockRequests("/GetAudit")
+	s.refreshUntil("#status", "may be out of date")
+	evaluateScript[string](s.page, "location.href = '"+e.invitePatient("--patient", s.invited.PatientID).Link+"'")
+	s.waitUntil("!location.hash")
+	require.NotContains(t, s.getText("#status"), "no longer need")
+	e.proxy.unblockRequests()
+	s.refreshUntil("#status", "Your key was replaced")
+	s.pressButtons("#enroll")
+	s.saveRecoveryCode()
+
+	callLedger[any](e, "patient", "close", s.invited.PatientID, "--yes")
+	invited := e.invitePatient()
+	evaluateScript[string](s.page, "location.href = '"+invited.Link+"'")
+	s.waitForText("#status", "first remove the key of your closed account")
+	s.pressButtons("#remove-key", "#dialog-submit", "#enroll")
+	s.waitForText("#patient-id", invited.PatientID)
+}

@@ -88,14 +88,14 @@ func TestPatientSignsTermsOnScreenAndSeesAmendments(t *testing.T) {
 		require.Contains(t, p.getText("#study-1"), "Taking part until")
 
 		e.amendStudy(studyPath, "never sold", "licensed to insurers")
-		p.refreshUntil("#study-1", "not contributing until you sign again")
+		p.refreshUntil("#study-1", "Terms changed: later rounds need a new signature")
 		p.requireDialog(newestEntry, "Before.*never sold.*After.*licensed to insurers")
 		p.checkLayoutInBothLanguages("amendment", newestEntry)
 		p.requireDialog("[id^=signed-]", "What you signed.*never sold.*USD.0.05")
 
 		e.amendStudy(studyPath, "licensed to insurers", "never sold")
 		p.refreshUntil("#history li:nth-child(2)", "Earlier consent does not cover them")
-		require.Contains(t, p.getText("#study-1"), "not contributing until you sign again")
+		require.Contains(t, p.getText("#study-1"), "Terms changed: later rounds need a new signature")
 		p.checkLayoutInBothLanguages("amended")
 		p.pressButtons("#review-1", "#dialog-submit")
 		p.waitForText("#study-1", "Taking part until")

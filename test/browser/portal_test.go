@@ -28,8 +28,10 @@ type invitation struct {
 }
 
 type audit struct {
+	Position int
 	Mandates []struct {
 		State, Purpose    string
+		StudyID           int   `json:"study_id"`
 		ExpiryMs          int64 `json:"expiry_ms"`
 		Earned            int
 		TermsHash         string `json:"terms_hash"`
@@ -116,6 +118,11 @@ func (s participation) requireRevocation() {
 // importModule returns an expression that imports one of the page's modules.
 func importModule(name string) string {
 	return fmt.Sprintf("window.importModule(%q)", name)
+}
+
+// refreshState waits for a whole refresh, which may fail.
+func (p *page) refreshState() {
+	evaluateScript[bool](p, importModule("refresh.js")+".then(({ refreshState }) => refreshState()).then(() => true)")
 }
 
 // refreshUntil makes the page visible again and again, because it otherwise refreshes only every 15 s.

@@ -29,6 +29,11 @@ var (
 	serviceWorkerSource string
 )
 
+// serviceWorkerPaths are the paths that the pages of this release and of earlier ones register. A browser
+// installs whatever its path serves. So each release adds a path, which earlier servers answer with 404,
+// and no browser returns to a page that cannot use its record.
+var serviceWorkerPaths = []string{"/service-worker.js", "/service-worker-3.js"}
+
 // registerRelease serves the page, its files and the service worker. The files are
 // under a prefix that holds the hash of them all, so that no browser can combine the
 // files of two releases, whichever servers a load balancer sends it to.
@@ -54,7 +59,9 @@ func registerRelease(mux *http.ServeMux) error {
 	}
 	// A browser installs a new worker, and so a new cache, when this text changes.
 	serviceWorker := fmt.Appendf(nil, "const PREFIX = %q;\nconst PATHS = %s;\n%s", prefix, encodedPaths, serviceWorkerSource)
-	mux.Handle("GET /service-worker.js", newFileHandler(".js", serviceWorker, false))
+	for _, workerPath := range serviceWorkerPaths {
+		mux.Handle("GET "+workerPath, newFileHandler(".js", serviceWorker, false))
+	}
 	mux.Handle("GET /{$}", newFileHandler(".html", page, false))
 	mux.Handle("GET "+prefix+"{$}", newFileHandler(".html", page, true))
 	mux.Handle("GET /", http.NotFoundHandler())

@@ -65,6 +65,12 @@ export function listEvents(audit) {
   return [...audit.mandates, ...audit.revocations].sort((first, second) => second.position - first.position);
 }
 
+/** The time distinguishes the events of a restored cluster, which reuses positions. */
+export function hasEvent({ mandates, revocations }, { position, timeMs, studyId }) {
+  const isSame = (other) => other.position === position && other.timeMs === timeMs && other.studyId === studyId;
+  return mandates.some(isSame) || revocations.some((other) => other.kind !== 'RESTORE' && isSame(other));
+}
+
 /** Returns the position that the patient's next grant for the study must name. */
 export function getPreviousPosition(audit, studyId) {
   return listEvents(audit).find((event) => affectsStudy(event, studyId))?.position ?? 0;
@@ -78,7 +84,7 @@ export const countContributions = (mandates) => mandates.reduce((sum, { contribu
 /** Adds an acknowledged write to an audit that predates it, so that the page is right even if no new audit arrives. */
 export function applyReceipt(audit, write, receipt) {
   const event = { studyId: write.studyId, ...parseRecord(receipt) };
-  if (audit.position >= event.position) return;
+  if (audit.position >= event.position || hasEvent(audit, event)) return;
   for (const mandate of audit.mandates) {
     if (mandate.state === 'ACTIVE' && mandate.position < event.position && affectsStudy(write, mandate.studyId)) {
       mandate.state = write.grant ? 'SUPERSEDED' : 'REVOKED';

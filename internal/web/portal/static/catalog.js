@@ -30,6 +30,17 @@ export async function fetchStudies({ omitsClosed }) {
   return studies;
 }
 
+/** Returns the ID of the study with the name, or undefined. It fetches no terms documents. */
+export async function fetchStudyId(name) {
+  for (let firstId = 1; firstId;) {
+    const page = await callLedger('StudyService/ListStudies', { firstId, knownTermsPosition: Number.MAX_SAFE_INTEGER });
+    const study = page.studies?.find((other) => other.name === name);
+    if (study) return study.id;
+    firstId = page.nextId;
+  }
+  return undefined;
+}
+
 /** Adds studies to state, in place of those with the same IDs. */
 export function mergeStudies(state, studies) {
   state.studies = [...new Map([...state.studies, ...studies].map((study) => [study.id, study])).values()].sort((first, second) => first.id - second.id);

@@ -9,9 +9,9 @@ const TIMEOUT_MS = 5_000;
 
 /**
  * Passes the record to each function of changes, and resolves to it once it is on
- * disk. defaults supplies the properties that the record lacks.
+ * disk. loadRecord receives the stored value, or undefined, and returns the record.
  */
-export function updateRecord(defaults, changes) {
+export function updateRecord(loadRecord, changes) {
   // A browser may close a connection at any time, so each transaction has its own, and is tried twice.
   const makeAttempt = () => new Promise((resolve, reject) => {
     let isExpired = false;
@@ -21,7 +21,7 @@ export function updateRecord(defaults, changes) {
     }, TIMEOUT_MS);
     openDatabase().then(async (database) => {
       try {
-        if (!isExpired) resolve(await runTransaction(database, structuredClone(defaults), changes));
+        if (!isExpired) resolve(await runTransaction(database, loadRecord, changes));
       } finally {
         database.close();
       }
@@ -39,8 +39,9 @@ function openDatabase() {
   });
 }
 
-function runTransaction(database, record, changes) {
+function runTransaction(database, loadRecord, changes) {
   return new Promise((resolve, reject) => {
+    let record;
     const transaction = database.transaction(STORE_NAME, changes.length > 0 ? 'readwrite' : 'readonly', { durability: 'strict' });
     const store = transaction.objectStore(STORE_NAME);
     const countRequest = store.count(RECORD_KEY);
@@ -52,11 +53,20 @@ function runTransaction(database, record, changes) {
         transaction.abort();
         return;
       }
-      Object.assign(record, stored);
+      record = loadRecord(stored);
       for (const mutate of changes) mutate(record);
       if (changes.length > 0) store[stored ? 'put' : 'add'](record, RECORD_KEY);
     };
     transaction.oncomplete = () => resolve(record);
     transaction.onabort = () => reject(transaction.error ?? new Error('IndexedDB transaction was aborted'));
   });
+}
+
+/** Returns the result of access, or null if localStorage fails. It only supplements the record. */
+export function accessLocalStorage(access) {
+  try {
+    return access();
+  } catch {
+    return null;
+  }
 }

@@ -1,4 +1,4 @@
-// P-256 key pairs. publicKey is in the protocol's form, and no script can export privateKey.
+// Web Crypto keys. In a P-256 key pair, publicKey is in the protocol's form, and no script can export privateKey.
 
 import { decodeBase64, encodeBase64 } from './shared/bytes.js';
 
@@ -26,3 +26,12 @@ export async function importKey(bytes) {
   const privateKey = await crypto.subtle.importKey('jwk', { kty: 'EC', crv: 'P-256', x, y, d }, ALGORITHM, false, ['sign']);
   return { privateKey, publicKey: [ALGORITHM_BYTE, UNCOMPRESSED_POINT_BYTE, ...bytes.slice(SCALAR_SIZE)] };
 }
+
+/** Encrypts text with a new key that no script can export, so that the browser stores it as safely as a private key. */
+export async function encryptText(text) {
+  const key = await crypto.subtle.generateKey({ name: 'AES-GCM', length: 256 }, false, ['encrypt', 'decrypt']);
+  const algorithm = { name: 'AES-GCM', iv: crypto.getRandomValues(new Uint8Array(12)) };
+  return { key, algorithm, ciphertext: await crypto.subtle.encrypt(algorithm, key, new TextEncoder().encode(text)) };
+}
+
+export const decryptText = async ({ key, algorithm, ciphertext }) => new TextDecoder().decode(await crypto.subtle.decrypt(algorithm, key, ciphertext));

@@ -4,12 +4,13 @@ import { ignoreDoubleTaps } from './controls.js';
 import { closeDialog, getOpenDialog } from './dialog.js';
 import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
 import { saveRoute, startNavigation } from './navigation.js';
-import { restoreRevocations, resumePendingWork } from './patient.js';
+import { resumePendingWork } from './patient.js';
 import { observePersistence } from './persistence.js';
 import { resumeRecoverySetup } from './recovery.js';
 import { isOutdated, refreshForRoute, refreshState } from './refresh.js';
+import { listPendingWrites, restoreRevocations, resumeRevocations } from './revocations.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
-import { getState, openStore } from './store.js';
+import { getOwnerId, getState, hasStorageFailed, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
 import { openDeviceLink, renderDevices } from './view-devices.js';
 import { renderEarnings, renderHistory } from './view-history.js';
@@ -27,7 +28,11 @@ const SECTION_RENDERERS = [
 
 // A link carries a code or a device key in its fragment, which a browser never sends.
 let linkCode = null;
+let linkTimeMs = 0;
 let linkDeviceKey = null;
+
+let shownOwnerId = '';
+let hadStorageFailed = false;
 
 /** The tab keeps the code until the patient submits it, because the URL loses its fragment. */
 function saveLinkCode(code) {
@@ -50,6 +55,7 @@ function loadLinkCode() {
 function readFragment() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   saveLinkCode(parameters.get('code') ?? loadLinkCode());
+  linkTimeMs = performance.now();
   linkDeviceKey = parameters.get('device');
   saveRoute();
 }
@@ -71,10 +77,10 @@ function renderHeader() {
 }
 
 function renderPage() {
-  const state = getState();
+  const state = { ...getState(), pendingWrites: listPendingWrites(getState()) };
   const hadFocus = document.activeElement !== document.body;
   renderHeader();
-  renderStatus(state, linkCode);
+  renderStatus(state, linkCode, linkTimeMs);
   renderEnrollment(state, linkCode, () => saveLinkCode(''));
   for (const renderSection of SECTION_RENDERERS) renderSection(state);
   if (hadFocus && document.activeElement === document.body) document.querySelector('main').focus({ preventScroll: true });
@@ -84,11 +90,24 @@ function renderPage() {
   }
 }
 
-function registerServiceWorker() {
-  const rules = { createScriptURL: () => '/service-worker.js' };
+function handleStateChange() {
+  const ownerId = getOwnerId(getState());
+  // A dialog that one patient opened must not act for another.
+  if (ownerId !== shownOwnerId) closeDialog();
+  if (hadStorageFailed && !hasStorageFailed()) refreshState();
+  [shownOwnerId, hadStorageFailed] = [ownerId, hasStorageFailed()];
+  resumeRevocations();
+  resumePendingWork();
+  resumeRecoverySetup();
+  renderPage();
+}
+
+async function registerServiceWorker() {
+  // See serviceWorkerPaths in release.go.
+  const rules = { createScriptURL: () => '/service-worker-3.js' };
   const url = (window.trustedTypes?.createPolicy('service-worker', rules) ?? rules).createScriptURL('');
-  // Without a worker the page only needs its server in order to load.
-  navigator.serviceWorker?.register(url).catch(() => {});
+  // Until this succeeds, the page needs its server in order to load.
+  while (await navigator.serviceWorker?.register(url).then(() => false, () => true)) await sleep(REFRESH_INTERVAL_MS);
 }
 
 async function startPortal() {
@@ -99,16 +118,13 @@ async function startPortal() {
   }, closeDialog);
   ignoreDoubleTaps();
   observePersistence();
-  await openStore(() => {
-    resumePendingWork();
-    resumeRecoverySetup();
-    renderPage();
-  });
+  await openStore(handleStateChange);
   restoreRevocations();
   registerServiceWorker();
   window.addEventListener('hashchange', () => {
     readFragment();
     renderPage();
+    refreshState();
   });
   window.addEventListener('online', refreshState);
   document.addEventListener('visibilitychange', () => document.hidden || refreshState());

@@ -1,21 +1,20 @@
-// What a patient does: enroll, grant, revoke and audit.
+// What a patient does, other than revoking: enroll and grant.
 //
-// A key or a signed write is stored before it is sent, and a write stays in
-// pendingWrites until the ledger acknowledges or rejects it. Resending is
+// A key or a signed grant is stored before it is sent, and a grant stays in
+// pendingWrites until the ledger answers or the patient revokes. Resending is
 // idempotent, so every tab and every page load resends all that is pending.
 
-import { affectsStudy, applyReceipt } from './audit.js';
+import { affectsStudy } from './audit.js';
 import { isEnrollmentCode } from './codes.js';
 import { generateKey } from './keys.js';
 import { callLedger, retryUntilAnswered } from './ledger.js';
-import { isSignedForEarlierCluster, signGrant, signRevocation } from './payload.js';
+import { signGrant } from './payload.js';
 import { requestPersistence } from './persistence.js';
 import { refreshConfig, refreshState } from './refresh.js';
+import { listPendingWrites } from './revocations.js';
 import { decodeBase64, encodeBase64, encodeHex } from './shared/bytes.js';
-import { canEnroll, createEmptyState, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
-
-// Safari's IndexedDB can fail until the page is reloaded. So localStorage also has each pending revocation under this prefix.
-const BACKUP_KEY_PREFIX = 'revocation/1/';
+import { canEnroll, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
+import { addOutcome, addPendingWrite, commitWrite, isPending, recordReceipt } from './writes.js';
 
 // startedTasks has the codes and payloads that this tab is sending.
 const startedTasks = new Set();
@@ -24,7 +23,7 @@ const startedTasks = new Set();
 export function resumePendingWork() {
   const { enrollment, pendingWrites } = getState();
   if (isEnrollmentCode(enrollment?.code ?? '') && !hasStorageFailed()) startTask(enrollment.code, () => redeemCode(enrollment));
-  for (const write of pendingWrites) startTask(write.signed.payload, () => sendWrite(write));
+  for (const write of pendingWrites.filter(({ grant }) => grant)) startTask(write.signed.payload, () => sendGrant(write));
 }
 
 function startTask(id, run) {
@@ -59,98 +58,28 @@ async function redeemCode({ key, code }) {
   await refreshState();
 }
 
-/** grant has studyId, previousPosition, termsDocument, scope, expiryMs and deviceKeys. */
-export async function grantConsent(grant) {
-  const write = { studyId: grant.studyId, grant, signed: await signGrant(getState().identity, grant) };
+/** grant has studyId, previousPosition, termsDocument, scope, expiryMs and deviceKeys. The position is one of identity's cluster. */
+export async function grantConsent(identity, grant) {
+  const write = { studyId: grant.studyId, grant, signed: await signGrant(identity, grant) };
+  const knownWrites = listPendingWrites(getState());
   await updateState((state) => {
-    if (isPending(state, write)) return;
+    if (isPending(state, write) || state.identity?.patientId !== identity.patientId) return;
     // A revocation that another tab has just stored takes precedence.
-    if (state.pendingWrites.some((other) => affectsStudy(other, write.studyId))) addOutcome(state, write, 'GRANT_CONFLICT');
+    if ([...knownWrites, ...state.pendingWrites].some((other) => affectsStudy(other, write.studyId))) addOutcome(state, write, 'GRANT_CONFLICT');
     else addPendingWrite(state, write);
   });
 }
 
-/** With removesKey, the page deletes the patient's key and data once the revocation is saved. */
-export async function revokeConsent(studyId, { removesKey = false } = {}) {
-  const write = { studyId, removesKey, signed: await signRevocation(getState().identity, studyId) };
-  // A backup may be read after another patient has enrolled, whose key it must not remove.
-  accessLocalStorage(() => localStorage.setItem(BACKUP_KEY_PREFIX + write.signed.payload, JSON.stringify({ ...write, removesKey: false })));
-  await storeRevocation(write);
-}
-
-/** Makes the revocations pending that an earlier page could not store in IndexedDB. */
-export function restoreRevocations() {
-  accessLocalStorage(() => {
-    for (const [key, value] of Object.entries(localStorage)) {
-      if (key.startsWith(BACKUP_KEY_PREFIX)) storeRevocation(JSON.parse(value));
-    }
-  });
-}
-
-function accessLocalStorage(access) {
-  try {
-    access();
-  } catch {
-    // IndexedDB holds the write, or else the page reports that the browser cannot store data.
-  }
-}
-
-function storeRevocation(write) {
-  return updateState((state) => {
-    if (isPending(state, write)) return;
-    // A pending grant either commits first and is revoked, or names an outdated position and is rejected.
-    state.pendingWrites = state.pendingWrites.filter((other) => !other.grant || !affectsStudy(write, other.studyId));
-    addPendingWrite(state, write);
-  });
-}
-
-const isPending = (state, write) => state.pendingWrites.some((other) => other.signed.payload === write.signed.payload);
-
-function addPendingWrite(state, write) {
-  state.outcomes = state.outcomes.filter((outcome) => outcome.result !== 'SAVED' && !affectsStudy(write, outcome.studyId));
-  state.pendingWrites.push(write);
-}
-
-/** result is 'SAVED' or the reason of a rejection. */
-function addOutcome(state, write, result) {
-  state.outcomes.push({ id: write.signed.payload, studyId: write.studyId, isGrant: Boolean(write.grant), result });
-}
-
-/** Sends a signed write while isNeeded returns true. It returns what retryUntilAnswered does, with the receipt as the response. */
-export function commitWrite(signed, isNeeded) {
-  return retryUntilAnswered(isNeeded, async (fixedTimeoutMs) => {
-    const { receipt } = await callLedger('PatientService/Write', { write: signed }, fixedTimeoutMs);
-    if (!receipt?.position) throw new Error('response to Write has no receipt position');
-    return receipt;
-  });
-}
-
-/** A restored cluster rejects what was signed for its predecessor. The patient still wants a revocation, so it is signed again. */
-async function replaceOutdatedRevocation(write) {
-  await retryUntilAnswered(() => isPending(getState(), write), refreshConfig);
-  if (!isPending(getState(), write) || !isSignedForEarlierCluster(write.signed, getState().identity)) return;
-  await revokeConsent(write.studyId, write);
-  await updateState((state) => removePendingWrite(state, write));
-}
-
-function removePendingWrite(state, write) {
-  state.pendingWrites = state.pendingWrites.filter((other) => other.signed.payload !== write.signed.payload);
-}
-
-async function sendWrite(write) {
+async function sendGrant(write) {
   const answer = await commitWrite(write.signed, () => isPending(getState(), write));
-  if (answer?.rejection && !write.grant) await replaceOutdatedRevocation(write);
-  accessLocalStorage(() => localStorage.removeItem(BACKUP_KEY_PREFIX + write.signed.payload));
   if (!answer) return;
   await updateState((state) => {
     if (!isPending(state, write)) return;
-    removePendingWrite(state, write);
+    state.pendingWrites = state.pendingWrites.filter((other) => other.signed.payload !== write.signed.payload);
     addOutcome(state, write, answer.rejection?.reason ?? 'SAVED');
     if (answer.rejection) return;
-    state.acknowledgedPosition = Math.max(state.acknowledgedPosition, Number(answer.response.position));
-    if (write.grant) state.viewedTerms = state.viewedTerms.filter(({ studyId }) => studyId !== write.studyId);
-    if (state.audit) applyReceipt(state.audit, write, answer.response);
-    if (write.removesKey) Object.assign(state, createEmptyState(), { outcomes: state.outcomes.slice(-1) });
+    recordReceipt(state, write, answer.response);
+    state.viewedTerms = state.viewedTerms.filter(({ studyId }) => studyId !== write.studyId);
   });
   await refreshState();
 }

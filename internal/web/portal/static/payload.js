@@ -22,11 +22,11 @@ async function signPayload(identity, tag, fields, nonce = crypto.getRandomValues
   return { payload: encodeBase64(payload), signature: encodeBase64(new Uint8Array(signature)), signerKey };
 }
 
-/** Reports whether the patient signed a payload for another cluster than the identity's, which is one before a restore. */
-export function isSignedForEarlierCluster({ payload }, identity) {
+/** Returns the IDs and the nonce of a signed payload, in hexadecimal. */
+export function parseHeader({ payload }) {
   const [tagSize, ...bytes] = decodeBase64(payload);
-  const [clusterId, , patientId] = encodeHex(bytes.slice(tagSize)).match(/.{32}/g);
-  return patientId === identity?.patientId && clusterId !== identity.clusterId;
+  const [clusterId, nonce, patientId] = encodeHex(bytes.slice(tagSize)).match(/.{32}/g);
+  return { clusterId, nonce, patientId };
 }
 
 /** termsDocument is in base64. A study has none at cluster version 1, which accepts only format 1. */
@@ -38,7 +38,7 @@ export async function signGrant(identity, { studyId, previousPosition, termsDocu
   ]);
 }
 
-export const signRevocation = (identity, studyId) => signPayload(identity, 'fedfence/revocation/1', encodeInteger(4, studyId));
+export const signRevocation = (identity, studyId, nonce) => signPayload(identity, 'fedfence/revocation/1', encodeInteger(4, studyId), nonce);
 export const signAuditRequest = (identity, timeMs) => signPayload(identity, 'fedfence/audit-request/1', encodeInteger(8, timeMs));
 
 /** The nonce comes from the random key, so every tab and every page load signs the same write. */

@@ -8,7 +8,7 @@ let installPrompt = null;
 export const isStoragePersistent = () => isPersistent;
 export const canInstallApp = () => Boolean(installPrompt);
 
-const announceChange = () => updateState(() => {}, { canBeFetchedAgain: true });
+const announceChange = () => updateState(() => {}, { cacheKey: 'persistence' });
 
 async function callStorage(method) {
   isPersistent = await navigator.storage?.[method]?.().catch(() => false);

@@ -1,16 +1,19 @@
 // Creates and uses recovery codes.
 //
-// recoveryKeys lists the public keys of the codes that this browser created. The page authorizes
+// identity.recoveryKeys lists the public keys of the codes that this browser created. The page authorizes
 // each one that the audit lacks: a new one, and also one that a restore from a backup lost.
+// identity.unconfirmedCode is the latest code, encrypted, until the patient has saved it.
+// Every release replaces identity as a whole, so neither outlasts its patient and key generation.
 
 import { generateRecoveryCode, parseRecoveryCode } from './codes.js';
+import { encryptText } from './keys.js';
 import { Rejection } from './ledger.js';
-import { commitWrite } from './patient.js';
 import { signKeyAuthorization } from './payload.js';
 import { requestPersistence } from './persistence.js';
 import { fetchAudit, refreshConfig, refreshState } from './refresh.js';
 import { decodeBase64, encodeBase64 } from './shared/bytes.js';
-import { canEnroll, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
+import { canEnroll, getOwnerId, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
+import { commitWrite } from './writes.js';
 
 // startedTasks keeps this tab from repeating a task whose write the ledger has rejected.
 const startedTasks = new Set();
@@ -22,42 +25,64 @@ export const getRecoveryRejection = () => rejectionReason;
 export const listValidKeys = ({ audit, identity }) => audit?.authorizedKeys?.filter((key) => key.keyGeneration === identity.keyGeneration) ?? [];
 export const isAuthorized = (state, publicKey) => listValidKeys(state).some((key) => key.publicKey === publicKey);
 
+const listCreatedKeys = ({ identity }) => identity?.recoveryKeys ?? [];
+
+function addCreatedKeys(state, keys) {
+  state.identity.recoveryKeys = [...new Set([...listCreatedKeys(state), ...keys])];
+}
+
+/** Returns the keys that release 1f132b5 listed, and that an audit shows to be of this identity. */
+function listMigratableKeys(state) {
+  const audits = [state.audit, state.beforeRestore?.audit].filter((audit) => audit?.patientKey === encodeBase64(state.identity.publicKey));
+  return state.recoveryKeys.filter((key) => !listCreatedKeys(state).includes(key) && audits.some((audit) => isAuthorized({ ...state, audit }, key)));
+}
+
 /** Gives a patient without a recovery code one, and authorizes the keys that the audit lacks. */
 export function resumeRecoverySetup() {
   const state = getState();
-  // A replica of an earlier release reports no patientKey, and accepts no authorization.
-  if (!state.audit?.patientKey || state.keyProblem || hasStorageFailed()) return;
   const startTask = (name, run) => {
-    const id = [state.identity.clusterId, state.audit.patientKey, name].join();
+    const id = [state.identity?.clusterId, getOwnerId(state), name].join();
     if (startedTasks.has(id)) return;
     startedTasks.add(id);
     run();
   };
-  if (listValidKeys(state).length + state.recoveryKeys.length === 0) startTask('first code', createRecoveryCode);
-  for (const key of state.recoveryKeys) {
+  const { newRecoveryCode } = state;
+  const keys = state.identity ? listMigratableKeys(state) : [];
+  if (keys.length > 0) startTask(`migrate keys ${keys}`, () => updateState((stored) => addCreatedKeys(stored, keys)));
+  if (newRecoveryCode && !state.identity?.unconfirmedCode) startTask(`migrate code ${newRecoveryCode.publicKey}`, () => storeCode(newRecoveryCode.code));
+  // A replica of an earlier release reports no patientKey, and accepts no authorization.
+  if (!state.audit?.patientKey || state.keyProblem || hasStorageFailed()) return;
+  if (!newRecoveryCode && listValidKeys(state).length + listCreatedKeys(state).length === 0) startTask('first code', createRecoveryCode);
+  for (const key of listCreatedKeys(state)) {
     if (!isAuthorized(state, key)) startTask(key, () => authorizeKey(state.identity, key));
   }
 }
 
 export async function createRecoveryCode() {
-  const code = await generateRecoveryCode(getState().identity);
-  const { patientId, signerKey } = await parseRecoveryCode(code);
-  const publicKey = encodeBase64(signerKey);
   rejectionReason = null;
+  await storeCode(await generateRecoveryCode(getState().identity));
+}
+
+/** Makes code the unconfirmed one, unless there is one, or code names another patient or key generation. */
+async function storeCode(code) {
+  const identity = await parseRecoveryCode(code);
+  const unconfirmedCode = { publicKey: encodeBase64(identity.signerKey), encrypted: await encryptText(code) };
   await updateState((state) => {
-    if (state.newRecoveryCode || state.identity?.patientId !== patientId) return;
-    state.newRecoveryCode = { code, publicKey };
-    state.recoveryKeys.push(publicKey);
+    if (state.identity?.unconfirmedCode) return;
+    if (state.newRecoveryCode?.code === code) state.newRecoveryCode = null;
+    if (getOwnerId(state) !== getOwnerId({ identity })) return;
+    state.identity.unconfirmedCode = unconfirmedCode;
+    addCreatedKeys(state, [unconfirmedCode.publicKey]);
   });
 }
 
 async function authorizeKey(identity, key) {
-  const isNeeded = () => getState().recoveryKeys.includes(key) && getState().identity?.clusterId === identity.clusterId;
+  const isNeeded = () => listCreatedKeys(getState()).includes(key) && getState().identity.clusterId === identity.clusterId;
   const answer = await commitWrite(await signKeyAuthorization(identity, decodeBase64(key)), isNeeded);
-  if (answer?.rejection && getState().newRecoveryCode?.publicKey === key) {
+  if (answer?.rejection && getState().identity?.unconfirmedCode?.publicKey === key) {
     rejectionReason = answer.rejection.reason;
     await updateState((state) => {
-      Object.assign(state, { newRecoveryCode: null, recoveryKeys: state.recoveryKeys.filter((other) => other !== key) });
+      Object.assign(state.identity, { unconfirmedCode: null, recoveryKeys: listCreatedKeys(state).filter((other) => other !== key) });
     });
   }
   await refreshState();
@@ -72,7 +97,13 @@ export async function recoverWithCode(code) {
     const identity = { ...recovered, clusterId: (await refreshConfig()).clusterId };
     // Pairing codes name the patient key in every browser.
     identity.publicKey = decodeBase64((await fetchAudit(identity)).patientKey);
-    await updateState((state) => canEnroll(state) && setIdentity(state, identity));
+    await updateState((state) => {
+      if (!canEnroll(state)) return;
+      // If a restore lost this browser's earlier code, the page still lists what else it lost.
+      const beforeRestore = state.identity?.patientId === identity.patientId ? state.beforeRestore : null;
+      setIdentity(state, identity);
+      state.beforeRestore = beforeRestore;
+    });
   } catch (error) {
     return error instanceof Rejection ? error.reason : 'UNAVAILABLE';
   }

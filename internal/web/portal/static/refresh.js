@@ -5,29 +5,36 @@ import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCat
 import { recordLedgerTime } from './clock.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
 import { signAuditRequest } from './payload.js';
-import { beginRestore, completeRestore } from './restore.js';
+import { beginRestore, completeRestore, isRestoredCluster } from './restore.js';
 import { createEmptyState, getState, updateState } from './store.js';
 import { parseStudy } from './study.js';
 
 // An audit has all grants and revocations on its first page unless they reach this count.
 const MAX_EVENT_COUNT_PER_PAGE = 1_000;
 const MAX_PAGE_SIZE = 10_000;
+const OUTDATED_NOTICE_DELAY_MS = 2_000;
 
 let contributionLimit = 10;
 let isLedgerReachable = true;
+let confirmationTimeMs = -1;
 let isCatalogCurrent = false;
 let runningRefresh = Promise.resolve();
 let queuedRefresh = null;
 
 export const isOutdated = () => !isLedgerReachable;
 
+/** Reports whether the ledger has accepted the key in a refresh that began at or after timeMs, a value of performance.now. */
+export const isKeyConfirmedSince = (timeMs) => confirmationTimeMs >= timeMs;
+
 export async function refreshConfig() {
   const config = await fetchConfig();
-  if (JSON.stringify(config) === JSON.stringify(getState().config)) return config;
+  if (JSON.stringify(config) === JSON.stringify(getState().config) && !isRestoredCluster(getState(), config)) return config;
   await updateState((state) => {
+    // A portal server may still have the description of the cluster that a restore replaced.
+    if (state.config?.previousClusterIds?.includes(config.clusterId)) return;
+    if (isRestoredCluster(state, config)) beginRestore(state, config.clusterId);
     state.config = config;
-    if (config.previousClusterIds?.includes(state.identity?.clusterId)) beginRestore(state, config.clusterId);
-  });
+  }, { cacheKey: `config/${config.clusterId}`, isForAnyOwner: true });
   return config;
 }
 
@@ -47,7 +54,7 @@ async function callAsPatient(identity, procedure, request) {
 }
 
 async function fetchAuditPages(identity, knownTermsPosition) {
-  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: contributionLimit })];
+  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: Math.min(contributionLimit, MAX_PAGE_SIZE) })];
   const eventCount = (pages[0].mandates?.length ?? 0) + (pages[0].revocations?.length ?? 0);
   const needsAllPages = eventCount >= MAX_EVENT_COUNT_PER_PAGE || contributionLimit > MAX_PAGE_SIZE;
   while (needsAllPages && pages.at(-1).nextPageToken) {
@@ -77,15 +84,20 @@ async function fetchLedgerState(identity) {
 async function refreshCatalog(identity, { audit, ledgerTimeMs }) {
   const studies = (await fetchStudies({ omitsClosed: true })).map((study) => parseStudy(study, ledgerTimeMs));
   isCatalogCurrent = true;
-  await updateOwnState(identity, (state) => storeCatalog(state, studies, audit.position));
+  await updateOwnState(identity, 'catalog', (state) => storeCatalog(state, studies, audit.position));
 }
 
 /** Applies a fetched change, unless the browser's identity has changed since the request. */
-function updateOwnState(identity, mutate) {
+function updateOwnState(identity, cacheKey, mutate) {
   return updateState((state) => {
-    const isSameIdentity = ['clusterId', 'patientId', 'keyGeneration'].every((key) => state.identity?.[key] === identity?.[key]);
+    const isSameIdentity = ['clusterId', 'patientId', 'keyGeneration', 'signerKey'].every((key) => String(state.identity?.[key]) === String(identity?.[key]));
     if (isSameIdentity) mutate(state);
-  }, { canBeFetchedAgain: true });
+  }, { cacheKey });
+}
+
+/** A browser whose key was replaced may be on a lost phone, so it keeps nothing about the patient. */
+function deleteReplacedKey(state) {
+  Object.assign(state, createEmptyState(), { keyProblem: 'replaced', outcomes: state.outcomes.filter(({ result }) => result === 'OTHER_KEY') });
 }
 
 /** Adds the devices that other browsers have linked, and completes those that an earlier release stored. */
@@ -97,13 +109,16 @@ function addGrantedDevices({ audit, devices }) {
 }
 
 async function runRefresh() {
+  const startTimeMs = performance.now();
+  const noticeTimer = setTimeout(reportSlowFirstRefresh, OUTDATED_NOTICE_DELAY_MS);
   let identity;
   try {
     await refreshConfig();
     if (!(identity = getState().identity)) return;
     const { studies, ...fetched } = await fetchLedgerState(identity);
     isLedgerReachable = true;
-    await updateOwnState(identity, (state) => {
+    confirmationTimeMs = startTimeMs;
+    await updateOwnState(identity, 'audit', (state) => {
       if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
       Object.assign(state, fetched);
       mergeStudies(state, studies);
@@ -114,13 +129,21 @@ async function runRefresh() {
     if (needsCatalog(getState())) await refreshCatalog(identity, fetched);
   } catch (error) {
     isLedgerReachable = error instanceof Rejection;
-    await updateOwnState(identity, (state) => {
-      // A browser whose key was replaced may be on a lost phone, so it keeps nothing about the patient.
-      if (error.reason === 'STALE_KEY_GENERATION') Object.assign(state, createEmptyState(), { keyProblem: 'replaced' });
+    await updateOwnState(identity, isLedgerReachable ? error.reason : 'outage', (state) => {
+      if (error.reason === 'STALE_KEY_GENERATION') deleteReplacedKey(state);
       else if (error.reason === 'BAD_SIGNATURE' && state.config?.previousClusterIds?.length > 0) state.keyProblem = 'lost';
       else if (isLedgerReachable) state.keyProblem = 'unknown';
     });
+  } finally {
+    clearTimeout(noticeTimer);
   }
+}
+
+/** The stored audit may be months old, so the page does not wait for a timeout before it says so. */
+function reportSlowFirstRefresh() {
+  if (isKeyConfirmedSince(0) || !getState().audit) return;
+  isLedgerReachable = false;
+  updateState(() => {}, { cacheKey: 'outage' });
 }
 
 /**

@@ -1,37 +1,56 @@
 // What a restore from a backup lost, from the difference between the stored audit and the restored one.
 
-import { affectsStudy, countContributions, getLatestMandate, listEvents } from './audit.js';
+import { affectsStudy, getLatestMandate, hasEvent, listEvents } from './audit.js';
 
 export const getLatestRestore = (audit) => audit?.revocations.findLast(({ kind }) => kind === 'RESTORE');
 
-/** Moves state to the restored cluster. The restore ended every mandate, and positions from before it are void. */
+/** Reports whether config's cluster replaces the identity's: it was restored from a backup of that cluster, or of one of its predecessors. */
+export function isRestoredCluster(state, { clusterId, previousClusterIds }) {
+  const knownIds = state.identity ? [state.identity.clusterId, ...state.config?.previousClusterIds ?? []] : [];
+  return !knownIds.includes(clusterId) && knownIds.some((id) => previousClusterIds?.includes(id));
+}
+
+/** Reports whether the patient revoked a mandate that a restore suspended, before that restore or after it. */
+export function isSuspendedMandateRevoked({ audit, revokedGrantPositions }, { position, studyId }) {
+  return revokedGrantPositions.includes(position) ||
+    audit.revocations.some((event) => event.kind !== 'RESTORE' && event.position > position && affectsStudy(event, studyId));
+}
+
+/** Moves state to the restored cluster, in which earlier positions are void. Revocations and their rejections stay. */
 export function beginRestore(state, clusterId) {
-  const { audit, studies, pendingWrites } = state;
-  state.identity.clusterId = clusterId;
+  const { audit, studies, pendingWrites, outcomes } = state;
   if (audit) state.beforeRestore = { audit, studies, pendingWrites: pendingWrites.filter(({ grant }) => grant) };
   Object.assign(state, {
-    pendingWrites: pendingWrites.filter(({ grant }) => !grant), viewedTerms: [], outcomes: [], audit: null, acknowledgedPosition: 0,
-    studies: [], catalogPosition: 0,
+    identity: { ...state.identity, clusterId },
+    pendingWrites: pendingWrites.filter(({ grant }) => !grant), outcomes: outcomes.filter(({ isGrant, result }) => !isGrant && result !== 'SAVED'),
+    viewedTerms: [], audit: null, acknowledgedPosition: 0, studies: [], catalogPosition: 0,
   });
 }
 
-/** Replaces beforeRestore with restoreLoss. state must have the audit of the restored cluster. */
+function countLostContributions(earlierAudit, restoredAudit) {
+  return earlierAudit.mandates.reduce((sum, { position, timeMs, contributionCount }) => {
+    const restored = restoredAudit.mandates.find((other) => other.position === position && other.timeMs === timeMs);
+    return sum + Math.max(0, contributionCount - (restored?.contributionCount ?? 0));
+  }, 0);
+}
+
+/** Adds beforeRestore to restoreLoss. state must have the audit of the restored cluster, which any number of restores may precede. */
 export function completeRestore(state) {
-  const restore = getLatestRestore(state.audit);
-  if (!state.beforeRestore || !restore) return;
+  if (!state.beforeRestore || !getLatestRestore(state.audit)) return;
   const { audit, studies, pendingWrites } = state.beforeRestore;
-  // The restore record has the first position that the backup lacks.
-  const lostEvents = [...listEvents(audit).filter(({ position }) => position >= restore.position).reverse(), ...pendingWrites]
-    .map(({ studyId, scope, grant, kind }) => ({ studyId, kind, isGrant: Boolean(scope ?? grant) }));
-  for (const { id } of state.studies) {
-    const mandate = getLatestMandate(state.audit, id);
-    const isRevoked = lostEvents.findLast((event) => affectsStudy(event, id))?.isGrant === false;
-    if (mandate?.state === 'SUSPENDED' && isRevoked) state.revokedGrantPositions.push(mandate.position);
-  }
-  state.beforeRestore = null;
-  state.restoreLoss = {
+  const lostEvents = [...listEvents(audit).filter((event) => event.kind !== 'RESTORE' && !hasEvent(state.audit, event)).reverse(), ...pendingWrites]
     // The restored cluster may give the ID of a lost study to another.
-    events: lostEvents, studies: studies.filter(({ id }) => lostEvents.some(({ studyId }) => studyId === id)),
-    contributionCount: Math.max(0, countContributions(audit.mandates) - countContributions(state.audit.mandates)),
+    .map(({ studyId, scope, grant, kind }) => ({ studyId, kind, isGrant: Boolean(scope ?? grant), studies: studies.filter(({ id }) => id === studyId) }));
+  const isRevoked = ({ position, studyId }) => {
+    const lostEvent = lostEvents.findLast((event) => affectsStudy(event, studyId));
+    return lostEvent ? !lostEvent.isGrant : state.revokedGrantPositions.includes(position);
+  };
+  state.revokedGrantPositions = state.studies.map(({ id }) => getLatestMandate(state.audit, id))
+    .filter((mandate) => mandate?.state === 'SUSPENDED' && hasEvent(audit, mandate) && isRevoked(mandate)).map(({ position }) => position);
+  state.beforeRestore = null;
+  const earlierLoss = state.restoreLoss ?? { events: [], studies: [], contributionCount: 0 };
+  state.restoreLoss = {
+    ...earlierLoss, events: [...earlierLoss.events, ...lostEvents],
+    contributionCount: earlierLoss.contributionCount + countLostContributions(audit, state.audit),
   };
 }

@@ -1,10 +1,12 @@
 // The page's state: one IndexedDB record, which all tabs share. A tab of an earlier
 // release may read and write it too, so properties are only ever added.
 
-import { updateRecord } from './database.js';
+import { accessLocalStorage, updateRecord } from './database.js';
 import { sleep } from './shared/dom.js';
 
 const RECOVERY_INTERVAL_MS = 1_000;
+// A tab of release 116244a leaves these as they are when it removes or replaces the identity.
+const LATER_PROPERTIES = ['catalogPosition', 'viewedTerms', 'beforeRestore', 'restoreLoss', 'revokedGrantPositions', 'dismissedRestorePosition'];
 
 export function createEmptyState() {
   return {
@@ -12,16 +14,19 @@ export function createEmptyState() {
     // enrollment holds a key that the ledger may not know yet, and the code that is being redeemed.
     enrollment: null,
     // identity.signerKey is set if privateKey is that of a recovery code. publicKey is always the patient key.
+    // See recovery.js for identity.recoveryKeys and identity.unconfirmedCode.
     identity: null,
     // keyProblem is 'replaced' after a key rotation, 'lost' if a restored ledger lacks the key, or 'unknown' if the ledger refuses it.
     keyProblem: null,
-    // recoveryKeys are those of the codes that this browser created. newRecoveryCode is kept until the patient has saved it.
+    // Release 1f132b5 writes these two, and recovery.js moves them into identity.
     recoveryKeys: [],
     newRecoveryCode: null,
     devices: [],
     // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed.
     pendingWrites: [],
     outcomes: [],
+    // settledNonces are those of the latest revocations that no tab may send again.
+    settledNonces: [],
     // studies has the patient's own, and the open ones as of catalogPosition, which is 0 until they are fetched.
     studies: [],
     catalogPosition: 0,
@@ -45,18 +50,29 @@ export function createEmptyState() {
 export const canEnroll = ({ identity, keyProblem }) => !identity || keyProblem === 'lost';
 
 /** Replaces everything that record holds about a patient. */
-export const setIdentity = (record, identity) => Object.assign(record, createEmptyState(), { config: record.config, identity });
+export function setIdentity(record, identity) {
+  Object.assign(record, createEmptyState(), { config: record.config, settledNonces: record.settledNonces, identity });
+}
+
+/** Identifies the key generation, or the unregistered key, that record belongs to. It is empty without a key. */
+export function getOwnerId({ identity, enrollment }) {
+  return identity ? `${identity.patientId}/${identity.keyGeneration}` : enrollment?.key.publicKey.join() ?? '';
+}
 
 let state = createEmptyState();
 let hasFailed = false;
 // unsavedChanges have been applied to state since the storage failed.
-const unsavedChanges = [];
+let unsavedChanges = [];
 let lastChange = Promise.resolve();
 let handleChange;
 let otherTabs;
+// storageId is in localStorage until the patient clears the site's data.
+let storageId;
 
 export const getState = () => state;
 export const hasStorageFailed = () => hasFailed;
+
+const readStorageId = () => accessLocalStorage(() => localStorage.getItem('storageId'));
 
 /** Loads the state. listener is called after every change, also one by another tab. */
 export async function openStore(listener) {
@@ -67,39 +83,68 @@ export async function openStore(listener) {
 }
 
 /**
- * Calls mutate with the stored state, and resolves once the result is on disk. While the
- * storage fails, the state lives in memory, so that a revocation is still sent. mutate is
- * then called again when the storage recovers, unless canBeFetchedAgain. It must be idempotent.
+ * Calls mutate with the stored state, and resolves once the result is on disk. While the storage
+ * fails, the state lives in memory, and mutate is called again when the storage recovers, unless
+ * a later change has the same cacheKey. It must be idempotent.
+ *
+ * Unless isForAnyOwner, mutate is never called with a record of another owner than the current one.
  */
-export async function updateState(mutate, { canBeFetchedAgain = false } = {}) {
-  await applyChanges([mutate], canBeFetchedAgain);
+export async function updateState(mutate, { cacheKey, isForAnyOwner = false } = {}) {
+  const ownerId = getOwnerId(state);
+  const applyTo = (record) => {
+    if (isForAnyOwner || getOwnerId(record) === ownerId) mutate(record);
+    record.ownerId = getOwnerId(record);
+  };
+  await applyChanges([{ applyTo, cacheKey }]);
   otherTabs.postMessage(null);
 }
 
-async function applyChanges(changes, canBeFetchedAgain) {
+function loadRecord(stored) {
+  const record = { ...createEmptyState(), ...stored ?? { recordId: crypto.randomUUID() } };
+  const ownerId = getOwnerId(record);
+  // A browser replaces a corrupt database with an empty one. Memory then has the only copy of the key.
+  const isLost = !ownerId && getOwnerId(state) && record.recordId !== state.recordId && readStorageId() === storageId;
+  if (isLost) return { ...state };
+  if ((record.ownerId ?? ownerId) !== ownerId) {
+    for (const name of LATER_PROPERTIES) record[name] = createEmptyState()[name];
+  }
+  return record;
+}
+
+async function storeChanges(changes) {
+  const record = await updateRecord(loadRecord, changes.map(({ applyTo }) => applyTo));
+  if (!readStorageId()) accessLocalStorage(() => localStorage.setItem('storageId', crypto.randomUUID()));
+  storageId = readStorageId();
+  return record;
+}
+
+async function applyChanges(changes) {
   const saveChanges = async () => {
     try {
-      if (!hasFailed) state = await updateRecord(createEmptyState(), changes);
+      if (!hasFailed) state = await storeChanges(changes);
     } catch {
       hasFailed = true;
       recoverStorage();
     }
     if (!hasFailed) return;
-    for (const mutate of changes) mutate(state);
-    if (!canBeFetchedAgain) unsavedChanges.push(...changes);
+    for (const change of changes) {
+      change.applyTo(state);
+      unsavedChanges = [...unsavedChanges.filter(({ cacheKey }) => !cacheKey || cacheKey !== change.cacheKey), change];
+    }
   };
   lastChange = lastChange.then(saveChanges, saveChanges);
   await lastChange;
   handleChange();
 }
 
+/** The storage has recovered only once it has every change, because reads succeed while the quota is exceeded. */
 async function recoverStorage() {
   while (hasFailed) {
     await sleep(RECOVERY_INTERVAL_MS);
-    const changes = [...unsavedChanges];
-    const stored = await updateRecord(createEmptyState(), changes).catch(() => null);
+    const changes = unsavedChanges;
+    const stored = await storeChanges(changes).catch(() => null);
     if (!stored) continue;
-    unsavedChanges.splice(0, changes.length);
+    unsavedChanges = unsavedChanges.filter((change) => !changes.includes(change));
     if (unsavedChanges.length === 0) [state, hasFailed] = [stored, false];
   }
   handleChange();

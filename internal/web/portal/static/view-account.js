@@ -1,16 +1,16 @@
 // The enrollment form, and the account: the patient's ID, recovery codes and key.
 
-import { listActiveMandates } from './audit.js';
 import { isEnrollmentCode } from './codes.js';
 import { createCodeInput, createField } from './controls.js';
 import { openDialog, showStatus } from './dialog.js';
 import { translateKey, translateValue } from './language.js';
-import { enrollWithCode, revokeConsent } from './patient.js';
+import { enrollWithCode } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
 import { canInstallApp, installApp, isStoragePersistent, requestPersistence } from './persistence.js';
 import { recoverWithCode } from './recovery.js';
+import { listPendingWrites, revokeConsent } from './revocations.js';
 import { createButton, createElement, renderInto } from './shared/dom.js';
-import { canEnroll, createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
+import { canEnroll, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
 import { createRecoveryCard } from './view-recovery.js';
 
 // formError has the arguments of translateValue, for text that was not sent to the ledger.
@@ -48,22 +48,20 @@ export function renderEnrollment(state, linkCode, handleSubmit) {
   if (input && typedCode && !linkCode) input.value = typedCode;
 }
 
-/** By default all consent ends first, unless the patient has shown that they have a recovery code with which to revoke later. */
+/** By default all consent ends first. The stored audit cannot rule out a mandate: a grant may be pending, or come from another browser. */
 function openKeyRemoval() {
-  const { audit, identity, keyProblem } = getState();
-  const canRevoke = !keyProblem && (!audit || listActiveMandates(audit).length > 0);
   openDialog({
     title: translateKey('removeKey'), submitKey: 'confirmRemoveKey', submitClass: 'danger', handleSuccess: showStatus,
     content: [
       createElement('p', {}, translateKey('removeKeyNotice')),
-      canRevoke && createElement('fieldset', {},
-        createElement('label', {},
-          createElement('input', { type: 'checkbox', name: 'revoke', checked: !identity.signerKey }), translateKey('revokeBeforeRemoval'))),
+      createElement('fieldset', {},
+        createElement('label', {}, createElement('input', { type: 'checkbox', name: 'revoke', checked: true }), translateKey('revokeBeforeRemoval'))),
     ],
     handleSubmit: async (form) => {
       if (form.has('revoke')) return revokeConsent(ALL_STUDIES, { removesKey: true });
+      if (listPendingWrites(getState()).length > 0) return translateKey('removeKeyPending');
       await updateState((state) => {
-        if (state.pendingWrites.length === 0) Object.assign(state, createEmptyState());
+        if (state.pendingWrites.length === 0) setIdentity(state, null);
       });
       return getState().identity && translateKey('removeKeyPending');
     },

@@ -1,12 +1,13 @@
 // The patient's linked devices. The list is only in this browser: a device gets
 // authority from the mandates that name its key.
 
-import { listActiveMandates } from './audit.js';
+import { getLatestMandate, listActiveMandates } from './audit.js';
 import { computePairingCode, parseDeviceKey } from './codes.js';
 import { createCodeBlock, createCodeInput, createCopyButton, createField } from './controls.js';
 import { openDialog } from './dialog.js';
 import { formatCount, formatDigits, translateKey } from './language.js';
 import { MAX_DEVICE_COUNT } from './payload.js';
+import { isSuspendedMandateRevoked } from './restore.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { getState, updateState } from './store.js';
 import { formatStudy } from './view-status.js';
@@ -87,9 +88,13 @@ function listServedStudies({ audit, pendingWrites }, key) {
 /**
  * Reports whether every mandate that named the device has ended. Only such a device can be
  * removed, and other browsers do not learn of a removal, so none of them selects it by default.
+ * A restore is not the patient's decision, so a mandate that it suspended does not count as ended.
  */
 export function isDeviceUnused(state, { key, linkPosition }) {
-  return listServedStudies(state, key).length === 0 &&
+  const awaitsSignature = (mandate) => mandate.state === 'SUSPENDED' && mandate.deviceKeys.includes(key) &&
+    mandate === getLatestMandate(state.audit, mandate.studyId) && !isSuspendedMandateRevoked(state, mandate) &&
+    !state.restoreLoss?.events.some(({ studyId }) => studyId === mandate.studyId);
+  return listServedStudies(state, key).length === 0 && !state.audit.mandates.some(awaitsSignature) &&
     state.audit.mandates.some(({ position, deviceKeys }) => position > linkPosition && deviceKeys.includes(key));
 }
 

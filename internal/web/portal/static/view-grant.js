@@ -62,7 +62,7 @@ function recordViewedTerms({ id: studyId, termsDocument }) {
   return updateState((state) => {
     const others = state.viewedTerms.filter((viewed) => viewed.studyId !== studyId || viewed.termsDocument !== termsDocument);
     state.viewedTerms = [...others, { studyId, termsDocument }].slice(-MAX_VIEWED_TERMS_COUNT);
-  }, { canBeFetchedAgain: true });
+  }, { cacheKey: `terms/${termsDocument}` });
 }
 
 function createTermsContent(state, study, mandate) {
@@ -78,10 +78,10 @@ function createTermsContent(state, study, mandate) {
   ];
 }
 
-/** The grant has the terms and the previous position as of this call, whatever a later refresh brings. */
+/** The grant has the terms, the cluster and the previous position as of this call, whatever a later refresh brings. */
 export function openGrant(studyId) {
   const state = getState();
-  const { studies, audit, devices } = state;
+  const { studies, audit, devices, identity } = state;
   const study = studies.find(({ id }) => id === studyId);
   const title = createUserText(getStudyTitle(study, studies));
   const terms = getStudyTerms(study);
@@ -114,7 +114,7 @@ export function openGrant(studyId) {
       dialog.querySelector(`[value="${endedKey}"]`).checked = false;
       return translateKey('deviceBecameUnused', { name: createUserText(getDeviceName(state, endedKey)) });
     }
-    return grantConsent({ ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys });
+    return grantConsent(identity, { ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys });
   };
   openDialog({ title, content, submitKey: 'sign', handleSubmit, handleSuccess: showStatus });
 }

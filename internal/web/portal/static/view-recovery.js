@@ -1,6 +1,7 @@
 // The recovery code: the card that shows a new one, the form that takes one, and the account's section.
 
 import { createCodeBlock, createCodeInput, createCopyButton, createField } from './controls.js';
+import { decryptText } from './keys.js';
 import { formatCount, translateKey, translateValue } from './language.js';
 import { getRoute } from './navigation.js';
 import { createRecoveryCode, getRecoveryRejection, isAuthorized, listValidKeys, recoverWithCode } from './recovery.js';
@@ -9,14 +10,26 @@ import { canEnroll, getState, updateState } from './store.js';
 
 // formStatus is 'PENDING', the reason of the latest failure, or null.
 let formStatus = null;
+// decrypted has the publicKey of the unconfirmed code, and its code once that is decrypted.
+let decrypted = {};
+
+async function decryptCode({ publicKey, encrypted }) {
+  const result = { publicKey };
+  decrypted = result;
+  if (!encrypted) return;
+  result.code = await decryptText(encrypted);
+  renderNewRecoveryCode(getState());
+}
 
 /** The code is shown only once it works, and is deleted from the browser when the patient has saved it. */
 export function renderNewRecoveryCode(state) {
-  const { code, publicKey } = state.newRecoveryCode ?? {};
-  const deleteCode = () => updateState((stored) => { stored.newRecoveryCode = null; });
+  const unconfirmedCode = state.identity?.unconfirmedCode ?? {};
+  if (unconfirmedCode.publicKey !== decrypted.publicKey) decryptCode(unconfirmedCode);
+  const { code, publicKey } = decrypted;
+  const deleteCode = () => updateState((stored) => { stored.identity.unconfirmedCode = null; });
   const downloadCode = () => saveFile('recovery-code.txt',
     new Blob([`${code}\n\n`, ...translateKey('recoveryFile', { url: location.origin, id: state.identity.patientId }), '\n']));
-  const isVisible = isAuthorized(state, publicKey) && ['own', 'account'].includes(getRoute().view);
+  const isVisible = code && isAuthorized(state, publicKey) && ['own', 'account'].includes(getRoute().view);
   renderInto('new-recovery-code', isVisible && createElement('div', { class: 'banner warning stack' },
     createElement('h2', {}, translateKey('saveRecoveryCode')),
     createElement('p', {}, translateKey('recoveryCodeNotice')),
@@ -53,7 +66,7 @@ export function renderRecoveryForm(state) {
 }
 
 export function createRecoveryCard(state) {
-  const { newRecoveryCode } = state;
+  const newRecoveryCode = state.identity.unconfirmedCode;
   const createCode = () => createRecoveryCode().then(() => window.scrollTo(0, 0));
   return createElement('div', { class: 'card stack' },
     createElement('h3', {}, translateKey('otherBrowsers')),

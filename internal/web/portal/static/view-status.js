@@ -4,8 +4,9 @@ import { affectsStudy, listActiveMandates } from './audit.js';
 import { getInvitedPatientId } from './codes.js';
 import { formatCount, formatDate, formatTime, translateKey, translateValue } from './language.js';
 import { ALL_STUDIES } from './payload.js';
-import { isOutdated, refreshState } from './refresh.js';
+import { isKeyConfirmedSince, isOutdated, refreshState } from './refresh.js';
 import { getLatestRestore } from './restore.js';
+import { hasForeignRevocation } from './revocations.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { canEnroll, hasStorageFailed, updateState } from './store.js';
 import { openGrant } from './view-grant.js';
@@ -32,7 +33,8 @@ function createOutcomeBanner(state, outcome, index) {
   if (outcome.result !== 'SAVED') {
     const reopenButton = outcome.result === 'TERMS_CHANGED' && createButton(`reopen-${index}`, '', translateKey('showChanges'),
       () => refreshState().then(() => openGrant(outcome.studyId)), { 'data-id': outcome.id });
-    return createBanner('error', 'rejectedHeading', [translateValue('rejected.', outcome.result, { study }), reopenButton].filter(Boolean), dismissButton);
+    const paragraphs = [translateValue('rejected.', outcome.result, { study }), !outcome.isGrant && translateKey('mayBeInForce'), reopenButton];
+    return createBanner('error', 'rejectedHeading', paragraphs.filter(Boolean), dismissButton);
   }
   // Another browser or the registrar may have reversed the write since.
   const isActive = Boolean(state.audit) && listActiveMandates(state.audit).some(({ studyId }) => affectsStudy(outcome, studyId));
@@ -43,23 +45,32 @@ function createOutcomeBanner(state, outcome, index) {
 export const createBenchmarkBanner = (state) => state.isBenchmarkCluster && createBanner('error', 'benchmarkHeading', [translateKey('benchmarkNotice')]);
 
 /** Without restoreLoss, as in a browser that was added later, the banner ends with the patient's next grant. */
-function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition }) {
+function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition, keyProblem, pendingWrites }) {
   const restore = getLatestRestore(audit);
   const isOver = () => restore.position === dismissedRestorePosition || audit.mandates.some(({ position }) => position > restore.position);
   if (!restore || (!restoreLoss && isOver())) return null;
-  const describeEvent = ({ studyId, kind, isGrant }) => translateValue('lost.', isGrant ? 'GRANT' : kind, { study: formatStudy(restoreLoss, studyId) });
+  const describeEvent = ({ studyId, kind, isGrant, studies = restoreLoss.studies }) =>
+    translateValue('lost.', isGrant ? 'GRANT' : kind, { study: formatStudy({ studies }, studyId) });
+  const mayHaveMandate = listActiveMandates(audit).length > 0 || isOutdated() || keyProblem || pendingWrites.length > 0;
   const dismissBanner = () => updateState((state) => Object.assign(state, { restoreLoss: null, dismissedRestorePosition: restore.position }));
   return createBanner('warning', 'restoreHeading', [
-    translateKey(listActiveMandates(audit).length === 0 ? 'nothingTrains' : 'onlyResignedTrain'),
+    translateKey(mayHaveMandate ? 'onlyResignedTrain' : 'nothingTrains'),
     translateKey('restoreNotice', { time: formatTime(restore.timeMs) }),
     ...restoreLoss?.events.map(describeEvent) ?? [],
     restoreLoss?.contributionCount > 0 && translateKey('lostContributions', { count: formatCount(restoreLoss.contributionCount) }),
   ].filter(Boolean), createButton('dismiss-restore', 'link', translateKey('close'), dismissBanner));
 }
 
-/** linkCode is the enrollment code from the page's URL, if it has one. */
-export function renderStatus(state, linkCode) {
-  const hasPendingWrites = state.pendingWrites.length > 0;
+function createInvitationBanner({ identity, audit, keyProblem }, linkCode, linkTimeMs) {
+  if (getInvitedPatientId(linkCode) !== identity.patientId) {
+    return createBanner('warning', null, [translateKey(audit?.closureTimeMs ? 'invitationAfterClosure' : 'otherInvitation')]);
+  }
+  // The link of a key replacement has the same patient ID, and only the ledger knows that it has disabled this key.
+  return !keyProblem && isKeyConfirmedSince(linkTimeMs) && createBanner('success', null, [translateKey('ownInvitation')]);
+}
+
+/** linkCode is the enrollment code from the page's URL, if it has one. The page read it at linkTimeMs. */
+export function renderStatus(state, linkCode, linkTimeMs) {
   renderInto('status',
     createBenchmarkBanner(state),
     createRestoreBanner(state),
@@ -67,10 +78,10 @@ export function renderStatus(state, linkCode) {
       createBanner('warning', null, [translateKey('accountClosed', { date: formatDate(state.audit.closureTimeMs) })]),
     hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
-    !canEnroll(state) && linkCode && (getInvitedPatientId(linkCode) === state.identity.patientId ?
-      createBanner('success', null, [translateKey('ownInvitation')]) : createBanner('warning', null, [translateKey('otherInvitation')])),
+    !canEnroll(state) && linkCode && createInvitationBanner(state, linkCode, linkTimeMs),
+    hasForeignRevocation(state) && createBanner('warning', 'pendingHeading', [translateKey('pendingForeignRevocation')]),
     state.pendingWrites.map((write) => createBanner('warning', 'pendingHeading',
       [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),
     state.outcomes.map((outcome, index) => createOutcomeBanner(state, outcome, index)),
-    state.identity && isOutdated() && !hasPendingWrites && createBanner('warning', null, [translateKey('outdated')]));
+    state.identity && isOutdated() && createBanner('warning', null, [translateKey('outdated')]));
 }

@@ -4,8 +4,10 @@ import { affectsStudy, countContributions, getLatestMandate, permitsTerms, sumEa
 import { openDialog, showStatus } from './dialog.js';
 import { formatCount, formatDate, translateKey, translateValue } from './language.js';
 import { getRoute, showView } from './navigation.js';
-import { revokeConsent } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
+import { isOutdated } from './refresh.js';
+import { isSuspendedMandateRevoked } from './restore.js';
+import { revokeConsent } from './revocations.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { getState } from './store.js';
 import { getDeviceName } from './view-devices.js';
@@ -24,9 +26,10 @@ const BADGE_CLASSES = {
 const isJoinable = (study) => study.state !== 'CLOSED' && !study.isSuspended && !study.lacksOwner;
 
 function openRevocation(studyId) {
+  const state = { ...getState() };
   openDialog({
-    title: translateKey('revokeQuestion', { study: formatStudy(getState(), studyId) }), content: createElement('p', {}, translateKey('notErased')),
-    submitKey: 'revoke', submitClass: 'danger', cancelKey: 'keepConsent', handleSubmit: () => revokeConsent(studyId), handleSuccess: showStatus,
+    title: translateKey('revokeQuestion', { study: formatStudy(state, studyId) }), content: createElement('p', {}, translateKey('notErased')),
+    submitKey: 'revoke', submitClass: 'danger', cancelKey: 'keepConsent', handleSubmit: () => revokeConsent(studyId, { state }), handleSuccess: showStatus,
   });
 }
 
@@ -43,15 +46,14 @@ function getConsentState(study, mandate, pendingWrite) {
   return coverage === 'COVERING' ? study.inactivity ?? 'ACTIVE' : coverage;
 }
 
-function describeStudy({ audit, pendingWrites, revokedGrantPositions }, study) {
+function describeStudy(state, study) {
+  const { audit, pendingWrites } = state;
   const mandate = getLatestMandate(audit, study.id);
   const pendingWrite = pendingWrites.findLast((write) => affectsStudy(write, study.id));
   const consentState = getConsentState(study, mandate, pendingWrite);
-  const isRevoked = () => revokedGrantPositions.includes(mandate.position) ||
-    audit.revocations.some((event) => event.kind !== 'RESTORE' && event.position > mandate.position && affectsStudy(event, study.id));
   return {
     study, mandate,
-    consentState: consentState === 'SUSPENDED' && isRevoked() ? 'REVOKED' : consentState,
+    consentState: consentState === 'SUSPENDED' && isSuspendedMandateRevoked(state, mandate) ? 'REVOKED' : consentState,
     isInForce: mandate?.state === 'ACTIVE' || Boolean(pendingWrite?.grant),
     canRevoke: pendingWrite ? Boolean(pendingWrite.grant) : mandate?.state === 'ACTIVE',
     canSign: !pendingWrite && isJoinable(study) && !audit.closureTimeMs && !audit.exclusions?.some(({ studyId }) => studyId === study.id),
@@ -67,6 +69,12 @@ function createStudyButtons({ study, mandate, consentState, canRevoke, canSign }
     canSign && createButton(`review-${study.id}`, signClass, signLabel, () => openGrant(study.id), attributes));
 }
 
+/** Reports whether a state that stops contributions applies only from the next round. An amendment may have lowered a budget. */
+function sparesOpenRound({ study, mandate, consentState }) {
+  if (consentState === 'BUDGET_EXHAUSTED') return study.termsDocument !== mandate.termsDocument;
+  return consentState === 'SIGNATURE_REQUIRED' || consentState === 'OWNER_INVALID';
+}
+
 function createStudyCard(state, entry) {
   const { study, mandate, consentState } = entry;
   const mandates = state.audit.mandates.filter(({ studyId }) => studyId === study.id);
@@ -78,6 +86,7 @@ function createStudyCard(state, entry) {
     createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
     consentState && createElement('p', { class: `badge ${BADGE_CLASSES[consentState] ?? ''}` },
       translateValue('state.', consentState, { date: mandate && formatDate(mandate.expiryMs) })),
+    sparesOpenRound(entry) && createElement('p', { class: 'muted' }, translateKey('openRoundNotice')),
     !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
     createElement('p', { class: 'muted' }, mandate ? translateKey(Number.isFinite(maxCount) ? 'limitedStudyTotals' : 'studyTotals', totals) : formatPayment(study.scope)),
     deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: createUserText(deviceNames) })),
@@ -108,7 +117,7 @@ export function renderStudies(state) {
   const entriesByView = { own: ownEntries, find: openEntries };
   // Revoking all needs only the key, so it is offered also when the audit cannot be read.
   const canRevokeAll = !state.pendingWrites.some(({ studyId }) => studyId === ALL_STUDIES) &&
-    (!state.audit || ownEntries.some(({ isInForce }) => isInForce));
+    (!state.audit || isOutdated() || Boolean(state.keyProblem) || ownEntries.some(({ isInForce }) => isInForce));
   const missingAuditKey = !state.audit && (state.keyProblem ? 'noAudit' : 'loading');
   renderInto('own-studies', state.identity && [
     createElement('div', { class: 'row spread' },
