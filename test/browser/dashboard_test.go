@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -159,4 +161,46 @@ model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	p.pressButtons("#result-5")
 	p.waitForText("#results", mean[1]+"\t"+mean[2])
 	p.checkLayout("dashboard-results")
+}
+
+func TestDashboardShowsOwnResultsAndEvaluatesStandardizedModel(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	_, port, err := net.SplitHostPort(reserveAddress(t))
+	require.NoError(t, err)
+	p := openPage(t, "about:blank")
+	for name, age := range map[string]int{"children": 10, "seniors": 80} {
+		directory := t.TempDir()
+		writeTable := func(fileName string, meanAge int) string {
+			path := filepath.Join(directory, fileName)
+			require.NoError(t, os.WriteFile(path, []byte("age,risk\n"+strings.Repeat(fmt.Sprintf("%d,low\n%d,high\n", meanAge-2, meanAge+2), 20)), 0o600))
+			return path
+		}
+		e.createStudy(name, name, fmt.Sprintf(`paused: true
+terms: {purpose: research, currency: USD, description: Test., privacy: none}
+schedule: {round_duration: 2s}
+model: {architecture: logistic, sample_data: %q, label: risk, fields: {demographics: [age], diagnosis: [risk]}}`, writeTable("sample.csv", age+3)))
+		fleet := e.startProcess("fleet", "--study", name, "--data", writeTable("patients.csv", age), "--devices", "1", "--dropout", "0", "--wait")
+		fleet.waitForOutput("patients granted mandates")
+		var mean []string
+		e.WaitUntil("the device uploads within a round", func() bool {
+			output, err := clustertest.NewCommand(t, e.Directory, "study", "statistics", name, "--standardize").CombinedOutput()
+			if err != nil {
+				require.Contains(t, string(output), "was aborted")
+			}
+			mean = regexp.MustCompile(`age: mean +(\S+)`).FindStringSubmatch(string(output))
+			return err == nil
+		})
+		modelPath := filepath.Join(directory, "model")
+		e.runCommand("model", "get", name, "-o", modelPath)
+
+		// The second dashboard's URL differs from the first one's only in its fragment.
+		command := fmt.Sprintf(`cmp -s %q "$1"; echo "{\"difference\": $?}" #`, modelPath)
+		dashboard := e.startProcess("study", "dashboard", name, "--port", port, "--evaluation-command", command)
+		p.runCommand("/url", object{"url": dashboard.waitForOutput("Dashboard: ")})
+		p.waitForText("h1", name)
+		p.waitForText("#results", "age: mean\t"+mean[1])
+		p.waitForText("#evaluation h2", "difference: 0 at version 1")
+		dashboard.stopProcess()
+	}
 }

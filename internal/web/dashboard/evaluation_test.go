@@ -15,6 +15,8 @@ func TestCommandEvaluatorReadsTheLastLine(t *testing.T) {
 
 	_, err = NewCommandEvaluator("cat")(t.Context(), []byte(`{"auc": "high"}`))
 	require.ErrorContains(t, err, "expected a JSON object of numbers")
+	_, err = NewCommandEvaluator("cat")(t.Context(), []byte(`{"auc": 0.75, "error": null}`))
+	require.ErrorContains(t, err, "metric error is null")
 	_, err = NewCommandEvaluator("echo no module >&2; false")(t.Context(), nil)
 	require.ErrorContains(t, err, "(exit status 1): no module")
 }
@@ -37,4 +39,17 @@ func TestSeriesIsBoundedAndReusesItsPoints(t *testing.T) {
 	}
 	// Head 1550 has 194 multiples of 8 and itself. Each later head adds only itself.
 	require.Equal(t, 195+99, evaluationCount)
+}
+
+func TestSeriesKeepsEvaluationsThatOutlastARound(t *testing.T) {
+	series := &metricSeries{points: map[uint64]metricPoint{}, evaluate: func(context.Context, []byte) (map[string]float64, error) {
+		return map[string]float64{"loss": 1}, nil
+	}}
+	// Ten versions are published during each evaluation, and no head is a multiple of the stride.
+	for i := range 20 {
+		head := uint64(1001 + 10*i)
+		missing := series.listMissingVersions(head)
+		require.Len(t, series.getReport().Points, i)
+		series.evaluateVersion(t.Context(), missing[0], nil)
+	}
 }

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
@@ -77,12 +79,24 @@ func NewCommandEvaluator(commandLine string) Evaluator {
 			return nil, fmt.Errorf("run evaluation command: %w", err)
 		}
 		output = bytes.TrimSpace(output)
-		lastLine := output[bytes.LastIndexByte(output, '\n')+1:]
-		if json.Unmarshal(lastLine, &values) != nil || len(values) == 0 {
-			return nil, fmt.Errorf(`evaluation command's last line is %q, expected a JSON object of numbers such as {"accuracy": 0.9}`, getTail(lastLine))
-		}
-		return values, nil
+		return parseMetrics(output[bytes.LastIndexByte(output, '\n')+1:])
 	}
+}
+
+func parseMetrics(line []byte) (map[string]float64, error) {
+	// A null would leave a float64 at 0.
+	var metrics map[string]*float64
+	if json.Unmarshal(line, &metrics) != nil || len(metrics) == 0 {
+		return nil, fmt.Errorf(`evaluation command's last line is %q, expected a JSON object of numbers such as {"accuracy": 0.9}`, getTail(line))
+	}
+	values := map[string]float64{}
+	for _, name := range slices.Sorted(maps.Keys(metrics)) {
+		if metrics[name] == nil {
+			return nil, fmt.Errorf("metric %s is null, expected a finite number", name)
+		}
+		values[name] = *metrics[name]
+	}
+	return values, nil
 }
 
 func getTail(output []byte) []byte {

@@ -47,13 +47,18 @@ func (s *metricSeries) getReport() metricReport {
 	return report
 }
 
-// listPlottedVersions returns head, and then every stride-th version downward. The
-// stride is a power of two, so that earlier results stay in use as the chain grows.
-func listPlottedVersions(head uint64) []uint64 {
+// computeStride returns a power of two, so that earlier results stay in use as the chain grows.
+func computeStride(head uint64) uint64 {
 	stride := uint64(1)
 	for head/stride > maxPointCount {
 		stride *= 2
 	}
+	return stride
+}
+
+// listPlottedVersions returns head, and then every stride-th version downward.
+func listPlottedVersions(head uint64) []uint64 {
+	stride := computeStride(head)
 	versions := []uint64{head}
 	for version := head; version > 0; {
 		version = (version - 1) / stride * stride
@@ -62,13 +67,22 @@ func listPlottedVersions(head uint64) []uint64 {
 	return versions
 }
 
-// listMissingVersions also discards the points that the plot of head no longer has.
+// discardDensePoints keeps the newest point, and the oldest of each stride. The head may have
+// advanced during an evaluation, so a point can have any version. The caller holds the mutex.
+func (s *metricSeries) discardDensePoints() {
+	versions := slices.Sorted(maps.Keys(s.points))
+	stride := computeStride(versions[len(versions)-1])
+	for i := 1; i < len(versions)-1; i++ {
+		if versions[i]/stride == versions[i-1]/stride {
+			delete(s.points, versions[i])
+		}
+	}
+}
+
 func (s *metricSeries) listMissingVersions(head uint64) []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	versions := listPlottedVersions(head)
-	maps.DeleteFunc(s.points, func(version uint64, _ metricPoint) bool { return !slices.Contains(versions, version) })
-	return slices.DeleteFunc(versions, func(version uint64) bool {
+	return slices.DeleteFunc(listPlottedVersions(head), func(version uint64) bool {
 		_, isEvaluated := s.points[version]
 		return isEvaluated
 	})
@@ -88,6 +102,7 @@ func (s *metricSeries) evaluateVersion(ctx context.Context, version uint64, mode
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.points[version] = point
+	s.discardDensePoints()
 }
 
 // RunEvaluation evaluates the study's versions, newest first, until ctx ends.

@@ -11,6 +11,7 @@ import { formatEpsilon } from './shared/privacy.js';
 const POLL_INTERVAL_MS = 1_000;
 const REVIEW_DESCRIPTIONS = { UNSPECIFIED: 'never reviewed', PENDING: 'awaiting review', APPROVED: 'approved', REJECTED: 'rejected', SUSPENDED: 'suspended by the reviewer' };
 
+const token = new URLSearchParams(location.hash.slice(1)).get('token');
 const pagers = { version: new Pager('version', 0, showSelectedPages), round: new Pager('round', 1, showSelectedPages) };
 let isPageRequested = true;
 let refreshCount = 0;
@@ -18,7 +19,6 @@ let selectedMetric;
 let downloadError;
 
 async function fetchAuthorized(path) {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
   const response = await fetch(path, { headers: { Authorization: `Bearer ${token}` } });
   if (!response.ok) throw new Error((await response.json()).message);
   return response;
@@ -165,6 +165,8 @@ function showSelectedPages() {
   refreshPage();
 }
 
+// Another token is that of another server, perhaps for another study, so nothing that the page holds applies.
+window.addEventListener('hashchange', () => location.reload());
 await refreshPage();
 for (;;) {
   await sleep(POLL_INTERVAL_MS);
