@@ -34,6 +34,8 @@ const (
 	// writeTimeout allows for the download of the largest model.
 	writeTimeout    = 3 * time.Minute
 	shutdownTimeout = 5 * time.Second
+	// Beyond ownConnectionCount connections each, clients share three quarters of the open files.
+	ownConnectionCount = 16
 )
 
 // NewHandler serves mux with the security headers. Pages may contain inlineScripts, and no other inline script.
@@ -85,9 +87,14 @@ func AbortConnection(ctx context.Context) {
 
 // ServeListener serves listener until ctx ends, and closes it. A nil tlsConfig selects plain HTTP.
 func ServeListener(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	server := &http.Server{
 		Handler: handler, TLSConfig: tlsConfig, MaxHeaderBytes: 16 << 10,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: time.Minute,
+		ConnState:   newConnectionHook(NewClientLimit(ownConnectionCount, fileLimit*3/4)),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, conn)

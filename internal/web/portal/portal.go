@@ -36,7 +36,9 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 	p := new(Portal)
 	for _, target := range []*relayClass{&p.lister, &p.reader, &p.writer} {
 		target.responseMemory = admission.NewBudget(maxBufferedBytes)
-		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled}); err != nil {
+		target.requestLimit = web.NewClientLimit(ownCallCount, sharedRequestCount)
+		target.callLimit = web.NewClientLimit(ownCallCount, sharedCallCount)
+		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled, MaxPooledConnections: 2 * sharedCallCount}); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net"
@@ -8,12 +9,15 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/web"
@@ -71,4 +75,37 @@ func TestUnreadResponseYieldsItsMemory(t *testing.T) {
 		byteCount, _ := io.Copy(io.Discard, response.Body)
 		return byteCount == int64(len(body))
 	}, 30*time.Second, time.Millisecond)
+}
+
+func TestWaitingCallsOfOneAddressDoNotDelayAnother(t *testing.T) {
+	description := nodetest.NewCluster(t, 1, 1).Description
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := New(description)
+		require.NoError(t, err)
+		defer handler.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// The ledger never answers, so each call that is relayed has one dial.
+		var dialCount atomic.Int32
+		handler.writer.Client, err = client.New(description, client.Options{
+			MaxPooledConnections: 2 * sharedCallCount,
+			Dial: func(context.Context, string, string) (net.Conn, error) {
+				dialCount.Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		})
+		require.NoError(t, err)
+		countRelayedWrites := func(remoteAddress string, writeCount int) int32 {
+			for range writeCount {
+				request := httptest.NewRequestWithContext(ctx, http.MethodPost, rpc.PatientServiceWriteProcedure, strings.NewReader("{}"))
+				request.RemoteAddr = remoteAddress
+				go handler.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			synctest.Wait()
+			return dialCount.Swap(0)
+		}
+		require.EqualValues(t, ownCallCount+sharedCallCount, countRelayedWrites("192.0.2.1:1", 4*sharedCallCount))
+		require.EqualValues(t, 1, countRelayedWrites("192.0.2.2:1", 1))
+	})
 }

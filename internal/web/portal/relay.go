@@ -28,6 +28,10 @@ const (
 	maxBufferedBytes = 256 << 20
 	// memoryTimeout is short, because a response that waits for an eviction is in memory already.
 	memoryTimeout = 3 * admission.EvictionInterval
+	// Each client address has ownCallCount slots in a relayClass. The shared calls take at most half of its connections to a replica.
+	ownCallCount       = 8
+	sharedCallCount    = 256
+	sharedRequestCount = 20_000
 	// healthTimeout spans several elections.
 	healthTimeout = 3 * time.Second
 )
@@ -35,6 +39,8 @@ const (
 type relayClass struct {
 	*client.Client
 	responseMemory *admission.Budget
+	// requestLimit bounds the requests in progress, and callLimit those of them that the ledger has.
+	requestLimit, callLimit *web.ClientLimit
 }
 
 var relayedProcedures = []string{
@@ -54,13 +60,6 @@ func getRelayTimeout(request *http.Request) time.Duration {
 }
 
 func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, procedure string) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
-	if err != nil {
-		web.WriteError(writer, http.StatusRequestEntityTooLarge, "resource_exhausted", fmt.Sprintf("request is truncated or exceeds %d bytes", maxRequestBytes))
-		return
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), getRelayTimeout(request))
-	defer cancel()
 	exchange := p.reader
 	if procedure == rpc.StudyServiceListStudiesProcedure {
 		exchange = p.lister
@@ -68,7 +67,20 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 	if procedure == rpc.PatientServiceWriteProcedure {
 		exchange = p.writer
 	}
-	statusCode, response, err := exchange.RelayJSON(ctx, procedure, body)
+	releaseSlot := exchange.requestLimit.TryAcquireSlot(request.RemoteAddr)
+	if releaseSlot == nil {
+		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "this address has too many requests in progress: retry later")
+		return
+	}
+	defer releaseSlot()
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+	if err != nil {
+		web.WriteError(writer, http.StatusRequestEntityTooLarge, "resource_exhausted", fmt.Sprintf("request is truncated or exceeds %d bytes", maxRequestBytes))
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), getRelayTimeout(request))
+	defer cancel()
+	statusCode, response, err := exchange.callLedger(ctx, request.RemoteAddr, procedure, body)
 	if err != nil {
 		// err names the replicas' addresses, which the public need not learn here.
 		slog.Debug("relay failed", "error", err)
@@ -76,6 +88,15 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 		return
 	}
 	exchange.sendResponse(ctx, writer, statusCode, response)
+}
+
+func (c relayClass) callLedger(ctx context.Context, remoteAddress, procedure string, body []byte) (statusCode int, response []byte, err error) {
+	releaseSlot, err := c.callLimit.AcquireSlot(ctx, remoteAddress)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer releaseSlot()
+	return c.RelayJSON(ctx, procedure, body)
 }
 
 // sendResponse makes room for a large response by ending those of slow browsers.
