@@ -6,7 +6,7 @@
 - **Cause:** Each page lacked the fact, or did not compare its message with the current audit.
 - **Fix:** See the table.
 - **Test:** The tests in the table pass. They were written with the fixes, and not run without them.
-- **Cost:** Terms with column labels have the format `fedfence/terms/2`.
+- **Cost:** Column labels lengthen the description, whose last lines they are.
 
 | Symptom | Fix | Test |
 | --- | --- | --- |

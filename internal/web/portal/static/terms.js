@@ -3,8 +3,13 @@
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 
 const TERMS_TAG = 'fedfence/terms/1';
-const LABELED_TERMS_TAG = 'fedfence/terms/2';
 const termsByDocument = new Map();
+
+/** A description ends with a line "COLUMN: LABEL" for each labeled column of the criteria. */
+function findColumnLabel(description, column) {
+  const prefix = `${column}: `;
+  return description.split('\n').findLast((line) => line.startsWith(prefix))?.slice(prefix.length) ?? '';
+}
 
 function decodeDocument(bytes) {
   const decoder = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true });
@@ -18,7 +23,7 @@ function decodeDocument(bytes) {
   const readText = (lengthByteCount = 2) => decoder.decode(readBytes(Number(readInteger(lengthByteCount))));
   const readList = (readElement) => Array.from({ length: Number(readInteger(2)) }, () => readElement());
   const tag = readText(1);
-  if (tag !== TERMS_TAG && tag !== LABELED_TERMS_TAG) throw new Error(`terms document has the unknown domain tag ${tag}`);
+  if (tag !== TERMS_TAG) throw new Error(`terms document has the unknown domain tag ${tag}`);
   const terms = {
     purpose: readText(), compensation: String(readInteger(8)), currency: readText(),
     minContributorCount: Number(readInteger(4)), budget: readInteger(8), charge: readInteger(8),
@@ -28,7 +33,7 @@ function decodeDocument(bytes) {
   terms.texts = readList(() => ({
     language: readText(), title: readText(), description: readText(), purposeLabel: readText(), fieldLabels: terms.fields.map(() => readText()),
   }));
-  for (const text of terms.texts) text.columnLabels = terms.criteria.map(() => (tag === LABELED_TERMS_TAG ? readText() : ''));
+  for (const text of terms.texts) text.columnLabels = terms.criteria.map(({ column }) => findColumnLabel(text.description, column));
   if (offset < bytes.length) throw new Error(`terms document has ${bytes.length - offset} trailing bytes`);
   return terms;
 }
