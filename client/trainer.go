@@ -41,6 +41,9 @@ type TrainingTask[F any] struct {
 type Update struct {
 	// Delta is the trained parameters minus the parent's. It is clipped to the study's norm bound.
 	Delta []float32
+	// Parameters, unless nil, are the trained values, and replace Delta. Use them for a model with
+	// statistics, because a float32 difference loses a variance that is far below its parent's.
+	Parameters []float32
 	// Weight is usually the number of examples. It is clamped to between 1 and MaxWeight.
 	// Without examples, return the zero Update.
 	Weight uint32
@@ -153,6 +156,7 @@ func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F]
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("train: %w", err)
+		case update.Parameters != nil:
 		case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
 			return nil, ErrNoExamples
 		case len(update.Delta) != int(selection.ParameterCount):
@@ -165,10 +169,16 @@ func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F]
 // EncodeUpdate clips and quantizes an update of the assigned model, and returns its unsigned upload.
 func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *protocol.Upload, err error) {
 	upload = s.NewUpload(max(1, min(update.Weight, s.MaxWeight)), nil)
+	if update.Parameters != nil {
+		if len(update.Parameters) != len(model.Parameters) {
+			return nil, fmt.Errorf("trainer returned %d parameters, expected %d", len(update.Parameters), len(model.Parameters))
+		}
+		update.Delta = model.SubtractParameters(update.Parameters)
+	}
 	if s.HasClippingIndicator {
 		upload.Payload, err = model.EncodeUpdateWithIndicator(update.Delta, s.ClipNorm)
 	} else {
-		upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, s.ClipNorm, s.MaxScaleExponent, s.Charge > 0)
+		upload.Payload, upload.ScaleExponent, err = model.EncodeTrainedUpdate(update.Parameters, update.Delta, s.ClipNorm, s.MaxScaleExponent, s.Charge > 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("quantize update: %w", err)

@@ -181,7 +181,7 @@ func TestOwnModelGetsOnlyEligibleRecords(t *testing.T) {
 	require.Equal(t, map[string][]string{"age": {"40", "70"}, "dose": {"1.234", ""}}, cells)
 	update, err := c.trainModel(t.Context(), input)
 	require.NoError(t, err)
-	require.Equal(t, client.Update{Delta: []float32{2}, Weight: 2}, update)
+	require.Equal(t, client.Update{Parameters: []float32{3}, Weight: 2}, update)
 	scores, err := c.evaluateModel(t.Context(), input)
 	require.NoError(t, err)
 	require.Equal(t, map[string]float64{"loss": 0.5}, scores.Metrics)

@@ -56,14 +56,11 @@ func (t *Task) IsCanceled() bool { return t.ctx.Err() != nil }
 
 // SetUpdate takes the trained parameters in the form of GetParameters, and the number of records that were used.
 func (t *Task) SetUpdate(parameters []byte, recordCount int) error {
-	delta := make([]float32, len(t.input.Parameters))
-	if size, err := binary.Decode(parameters, binary.LittleEndian, delta); err != nil || size != len(parameters) || recordCount < 1 {
-		return fmt.Errorf("parameters has %d bytes and recordCount is %d, expected %d bytes and at least 1", len(parameters), recordCount, 4*len(delta))
+	trained := make([]float32, len(t.input.Parameters))
+	if size, err := binary.Decode(parameters, binary.LittleEndian, trained); err != nil || size != len(parameters) || recordCount < 1 {
+		return fmt.Errorf("parameters has %d bytes and recordCount is %d, expected %d bytes and at least 1", len(parameters), recordCount, 4*len(trained))
 	}
-	for i, parent := range t.input.Parameters {
-		delta[i] -= parent
-	}
-	t.update = client.Update{Delta: delta, Weight: uint32(min(recordCount, math.MaxInt32))}
+	t.update = client.Update{Parameters: trained, Weight: uint32(min(recordCount, math.MaxInt32))}
 	return nil
 }
 

@@ -95,5 +95,5 @@ func fitLine(_ context.Context, task *client.TrainingTask[[]float32]) (client.Up
 			intercept -= learningRate * residual
 		}
 	}
-	return client.Update{Delta: []float32{slope - task.Parameters[0], intercept - task.Parameters[1]}, Weight: uint32(len(doses))}, nil
+	return client.Update{Parameters: []float32{slope, intercept}, Weight: uint32(len(doses))}, nil
 }
