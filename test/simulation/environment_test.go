@@ -98,7 +98,7 @@ func (p *process) StageModel(ctx context.Context, request *fedfencev1.StageModel
 	err := p.awaitCallback(ctx, heartbeatTimeout, func(finish func()) {
 		for _, replica := range p.Replicas {
 			sendRequest(p, replica.Name, func(reply func(*fedfencev1.ModelHolder)) {
-				if isAnswering(replica) && request.GetStudyId() != p.brokenStudy &&
+				if isAnswering(replica) && request.GetStudyId() != p.brokenStudy && request.GetStudyId() != p.unstagedStudy &&
 					p.stores[replica].StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) == nil {
 					reply(getHolder(replica))
 				}

@@ -70,6 +70,8 @@ type exchange struct {
 	losesPublishReplies bool
 	// brokenStudy is a study whose models no replica stores, or 0.
 	brokenStudy uint32
+	// blockedCalls has the callers and targets between which a firewall drops calls. Unlike a blocked link, it passes replies to the opposite calls.
+	blockedCalls map[[2]string]bool
 }
 
 func getAggregatorName(index int) string { return fmt.Sprint("aggregator-", index) }
@@ -103,7 +105,7 @@ func newExchange(t *testing.T, o options) *exchange {
 		o.cohortSize = o.patientCount
 	}
 	e := &exchange{options: o, observations: newObservations(), t: t, stores: make(map[*replicasim.Replica]*modelstore.Store)}
-	e.termsHashes = make(map[uint32]protocol.Hash)
+	e.termsHashes, e.blockedCalls = make(map[uint32]protocol.Hash), make(map[[2]string]bool)
 	e.chooseAggregator = func() int { return e.Random.IntN(aggregatorCount) }
 	e.Cluster = replicasim.New(replicasim.Options{Seed: o.seed, ReplicaCount: o.replicaCount, OnStart: e.openModelStore})
 	t.Cleanup(func() {

@@ -42,6 +42,8 @@ type process struct {
 	// confirmedAt is the request time of the last answered heartbeat.
 	confirmedAt time.Duration
 	driverCount int
+	// unstagedStudy is a study whose models this process cannot stage, or 0.
+	unstagedStudy uint32
 	// viewWaiters run at the next change of the view.
 	viewWaiters []func()
 	tasks       []*task
@@ -65,7 +67,7 @@ func (e *exchange) startAggregator(index int) {
 	require.NoError(e.t, err)
 	p := &process{exchange: e, name: getAggregatorName(index), view: view.New(), replicaIndex: index}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.aggregator = round.New(round.Config{ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
+	p.aggregator = round.New(round.Config{Name: p.name, ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
 	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
 	p.bookingSync = p.aggregator.NewBookingSync(p.name, p.coordinator.ListGrantedLimits)
 	e.processes[index] = p
@@ -74,6 +76,7 @@ func (e *exchange) startAggregator(index int) {
 	}
 	p.spawnTask(p.runHeartbeats)
 	p.spawnTask(p.runStream)
+	p.spawnTask(p.runProbes)
 }
 
 // crashProcess may be called from one of the process's own tasks.
@@ -144,6 +147,9 @@ func (p *process) suspendTask(ctx context.Context, duration time.Duration) bool 
 
 // sendRequest delivers a request to a node, and its reply back. Either may be lost or duplicated.
 func sendRequest[T any](p *process, to string, handle func(reply func(T)), receive func(T)) {
+	if p.blockedCalls[[2]string{p.name, to}] {
+		return
+	}
 	p.TransmitMessage(p.name, to, func() {
 		handle(func(response T) { p.TransmitMessage(to, p.name, func() { receive(response) }) })
 	})
@@ -167,12 +173,34 @@ func (p *process) submitRequest(ctx context.Context, timeout time.Duration, requ
 	})
 }
 
+func (p *process) runProbes(ctx context.Context) {
+	for p.suspendTask(ctx, coordinator.ProbeInterval) {
+		var failedNames []string
+		probeNode := func(name string, isRunning bool) {
+			if !isRunning || p.blockedCalls[[2]string{p.name, name}] || p.Network.IsBlocked(p.name, name) || p.Network.IsBlocked(name, p.name) {
+				failedNames = append(failedNames, name)
+			}
+		}
+		for _, replica := range p.Replicas {
+			probeNode(replica.Name, replica.IsRunning() && !replica.IsPaused())
+		}
+		for _, peer := range p.view.GetPresence().ListReady() {
+			probeNode(peer.Name, p.findProcess(peer.Name).ctx.Err() == nil)
+		}
+		startTime := p.ReadClock()
+		if len(failedNames) > 0 {
+			p.suspendTask(ctx, coordinator.ProbeTimeout)
+		}
+		p.coordinator.RecordProbes(startTime, failedNames)
+	}
+}
+
 func (p *process) runHeartbeats(ctx context.Context) {
 	for delay := time.Duration(0); p.suspendTask(ctx, delay); {
 		request := &fedfencev1.HeartbeatRequest{KnownPosition: p.view.GetPosition()}
 		delay = followInterval
 		if _, fresh := p.view.GetTime(p.ReadClock()); fresh {
-			request.Presence = &fedfencev1.AggregatorPresence{Name: p.name, DeclinesCoordination: p.coordinator.DeclinesCoordination()}
+			request.Presence = p.coordinator.NewPresence()
 			delay = view.HeartbeatInterval
 		}
 		requestedAt, sentAt := p.ReadClock(), p.GetElapsedTime()

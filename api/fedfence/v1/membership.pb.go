@@ -150,7 +150,7 @@ type AggregatorPresence struct {
 	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	DeviceAddress string `protobuf:"bytes,3,opt,name=device_address,json=deviceAddress,proto3" json:"device_address,omitempty"`
-	// Set while the aggregator drains or cannot reach most other aggregators.
+	// Set while the aggregator drains or cannot reach most other aggregators or most voters.
 	DeclinesCoordination bool `protobuf:"varint,4,opt,name=declines_coordination,json=declinesCoordination,proto3" json:"declines_coordination,omitempty"`
 	// Time since the heartbeat. Set by the leader.
 	AgeMs uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -162,9 +162,13 @@ type AggregatorPresence struct {
 	// That of the certificate which the aggregator uses, big-endian.
 	CertificateSerialNumber []byte `protobuf:"bytes,61,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
 	// The bits of the device protocol's optional encodings that the aggregator supports.
-	Encodings     uint32 `protobuf:"varint,70,opt,name=encodings,proto3" json:"encodings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Encodings uint32 `protobuf:"varint,70,opt,name=encodings,proto3" json:"encodings,omitempty"`
+	// The ready aggregators whose peer ports this one cannot call.
+	UnreachablePeers []string `protobuf:"bytes,71,rep,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
+	// The studies whose rounds this aggregator has recently failed to publish.
+	DeclinedStudyIds []uint32 `protobuf:"varint,72,rep,packed,name=declined_study_ids,json=declinedStudyIds,proto3" json:"declined_study_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AggregatorPresence) Reset() {
@@ -267,6 +271,20 @@ func (x *AggregatorPresence) GetEncodings() uint32 {
 	return 0
 }
 
+func (x *AggregatorPresence) GetUnreachablePeers() []string {
+	if x != nil {
+		return x.UnreachablePeers
+	}
+	return nil
+}
+
+func (x *AggregatorPresence) GetDeclinedStudyIds() []uint32 {
+	if x != nil {
+		return x.DeclinedStudyIds
+	}
+	return nil
+}
+
 // ResourceLimit is the throughput that an aggregator measured while a resource was saturated.
 type ResourceLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +361,7 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\";\n" +
 	"\n" +
 	"Membership\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb9\x03\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\x94\x04\n" +
 	"\x12AggregatorPresence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
@@ -355,7 +373,9 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"link_limit\x18\t \x01(\v2\x1a.fedfence.v1.ResourceLimitR\tlinkLimit\x12+\n" +
 	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12:\n" +
 	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\x12\x1c\n" +
-	"\tencodings\x18F \x01(\rR\tencodings\"m\n" +
+	"\tencodings\x18F \x01(\rR\tencodings\x12+\n" +
+	"\x11unreachable_peers\x18G \x03(\tR\x10unreachablePeers\x12,\n" +
+	"\x12declined_study_ids\x18H \x03(\rR\x10declinedStudyIds\"m\n" +
 	"\rResourceLimit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +
 	"\fsaturated_ms\x18\x02 \x01(\rR\vsaturatedMs\x12%\n" +

@@ -13,6 +13,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -69,11 +70,14 @@ type Coordinator struct {
 	declineUntil time.Time
 	retired      bool
 	quotas       map[uint32]*quota
+	// declineEndTimes has the ends of the resignations from single studies.
+	declineEndTimes map[uint32]time.Time
+	reachability    reachability
 }
 
 // New returns a coordinator that holds no epoch yet.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, quotas: make(map[uint32]*quota)}
+	return &Coordinator{config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time)}
 }
 
 // Driver makes the decisions for one study. It is not safe for concurrent use.
@@ -86,6 +90,8 @@ type Driver struct {
 	// failedAt is when a step last failed. The next decision waits for a
 	// quorum-confirmed read after it, which settles an unknown outcome and paces retries.
 	failedAt time.Time
+	// localFailureTime is the start of the first step in a series that ended with a localError.
+	localFailureTime time.Time
 	// acquiredRound is the next round's number at the last acquisition.
 	acquiredRound uint64
 	isIdle        bool
@@ -108,7 +114,8 @@ const UntilViewChanges = time.Hour
 func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	v := d.config.View
 	d.isIdle = false
-	timeMs, fresh := v.GetTime(d.config.Environment.ReadClock())
+	startTime := d.config.Environment.ReadClock()
+	timeMs, fresh := v.GetTime(startTime)
 	if !fresh || v.GetPosition() < d.awaitedPosition || !v.GetConfirmedAt().After(d.failedAt) {
 		return UntilViewChanges
 	}
@@ -142,6 +149,11 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 		}
 	default:
 		err = d.finishRound(ctx, study)
+	}
+	if errors.As(err, new(localError)) {
+		d.recordLocalFailure(study, startTime)
+	} else {
+		d.localFailureTime = time.Time{}
 	}
 	if err != nil && ctx.Err() == nil {
 		d.failedAt = d.config.Environment.ReadClock()

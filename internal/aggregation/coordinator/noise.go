@@ -31,7 +31,7 @@ func (d *Driver) prepareNoise(study *fedfencev1.Study) error {
 	}
 	seed, err := d.config.Environment.DrawNoiseSeed(study)
 	if err != nil {
-		return fmt.Errorf("draw noise seed: %w", err)
+		return localError{fmt.Errorf("draw noise seed: %w", err)}
 	}
 	d.noise = roundNoise{round, format.Charge, seed, privacy.SampleNoise(seed, format.Charge, format.ParameterCount)}
 	return nil

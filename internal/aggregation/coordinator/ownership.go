@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,25 +13,41 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 )
 
-// resignationTime is how long a coordinator that cannot reach most ready
-// aggregators declines to coordinate.
-const resignationTime = 15 * time.Second
+const (
+	// resignationTime is how long a coordinator declines to coordinate after most ready aggregators
+	// did not answer a collection. The probes report a lasting fault well before its end.
+	resignationTime = 15 * time.Second
+	// stepFailureTimeout is how long a coordinator repeats a failing step before it declines the study.
+	stepFailureTimeout = 3 * time.Second
+	// It declines the study for declinedRoundCount rounds, and at least minDeclineTime.
+	declinedRoundCount, minDeclineTime = 4, time.Minute
+)
 
-// listCandidates returns the names of the aggregators that may coordinate,
-// sorted. If all ready aggregators decline, all are candidates: training with
-// some of the updates is better than none.
-func listCandidates(presence view.Presence) []string {
-	var eligible, ready []string
-	for _, peer := range presence.ListReady() {
-		ready = append(ready, peer.Name)
-		if !peer.DeclinesCoordination {
-			eligible = append(eligible, peer.Name)
+// listCandidates returns the sorted names of the ready aggregators that can best coordinate a study: those that decline
+// least, and among them those that reach the most others. Training with some of the updates is better than none.
+func listCandidates(presence view.Presence, studyID uint32) (names []string) {
+	ready, lowestPenalty := presence.ListReady(), math.MaxInt
+	for _, peer := range ready {
+		penalty := 0
+		for _, other := range ready {
+			if peer.IsCutOffFrom(other) {
+				penalty++
+			}
+		}
+		if slices.Contains(peer.DeclinedStudyIDs, studyID) {
+			penalty += len(ready)
+		}
+		if peer.DeclinesCoordination {
+			penalty += 2 * len(ready)
+		}
+		if penalty < lowestPenalty {
+			names, lowestPenalty = nil, penalty
+		}
+		if penalty == lowestPenalty {
+			names = append(names, peer.Name)
 		}
 	}
-	if len(eligible) == 0 {
-		return ready
-	}
-	return eligible
+	return names
 }
 
 // chooseCoordinator uses rendezvous hashing, so a candidate that leaves or returns moves only its own studies.
@@ -46,7 +64,7 @@ func chooseCoordinator(studyID uint32, candidates []string) string {
 // each other still agree on who coordinates.
 func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
 	presence := d.config.View.GetPresence()
-	candidates := listCandidates(presence)
+	candidates := listCandidates(presence, study.GetId())
 	_, isKnown := presence.FindAggregator(study.GetCoordinator())
 	isVacant := (isKnown || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
 	// An aggregator that chooses differently, as one of an earlier release does, must not keep a round from opening.
@@ -76,9 +94,28 @@ func (c *Coordinator) DisableCoordination() {
 	c.retired = true
 }
 
-// DeclinesCoordination returns the value for the aggregator's next heartbeat.
-func (c *Coordinator) DeclinesCoordination() bool {
+// localError is the failure of a step that may succeed on another aggregator.
+type localError struct{ error }
+
+// recordLocalFailure declines the study once steps have failed repeatedly for stepFailureTimeout.
+func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time) {
+	if d.localFailureTime.IsZero() {
+		d.localFailureTime = startTime
+	} else if now := d.config.Environment.ReadClock(); now.Sub(d.localFailureTime) >= stepFailureTimeout {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.declineEndTimes[d.studyID] = now.Add(max(declinedRoundCount*time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond, minDeclineTime))
+	}
+}
+
+// NewPresence returns the coordinator's part of the aggregator's next heartbeat.
+func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
+	now := c.config.Environment.ReadClock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.retired || c.config.Environment.ReadClock().Before(c.declineUntil)
+	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
+	return &fedfencev1.AggregatorPresence{
+		Name: c.config.Name, DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
+		UnreachablePeers: c.listUnreachablePeersLocked(), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
+	}
 }

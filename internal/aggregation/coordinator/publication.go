@@ -65,14 +65,14 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	}()
 	p := &publication{
 		Driver: d, study: study, round: study.GetLastRound(),
-		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
+		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence().RestrictToCoordinator(d.config.Name)),
 	}
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed, nil)
 	}
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
-		return fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)
+		return localError{fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)}
 	}
 	if p.parent, err = tensor.ParseParent(file); err != nil {
 		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)

@@ -68,7 +68,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	if study.GetCoordinator() != c.config.Name || study.GetLastRound().GetNumber() != request.GetRound() {
 		return nil, ErrNotCoordinating
 	}
-	presence := c.config.View.GetPresence()
+	presence := c.config.View.GetPresence().RestrictToCoordinator(c.config.Name)
 	ready := presence.ListReady()
 	c.mu.Lock()
 	q := c.quotas[study.GetId()]

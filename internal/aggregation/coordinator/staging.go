@@ -33,7 +33,7 @@ func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) (
 	}
 	var err error
 	if p.holders, err = p.config.Environment.StageModel(ctx, request); err != nil {
-		return nil, fmt.Errorf("stage model: %w", err)
+		return nil, localError{fmt.Errorf("stage model: %w", err)}
 	}
 	return p.holders, nil
 }

@@ -39,6 +39,8 @@ type Environment interface {
 
 // Config holds the parameters of New.
 type Config struct {
+	// Name is the name of this aggregator.
+	Name    string
 	Cluster protocol.ClusterID
 	// MACKey authenticates tickets, tokens and appointments, and ScheduleKey orders a round's devices. All aggregators have the same.
 	MACKey, ScheduleKey [32]byte
@@ -183,6 +185,11 @@ func (a *Aggregator) Close() {
 		r.discardUpdates()
 	}
 	clear(a.rounds)
+}
+
+// isCutOff reports whether the study's coordinator could not give this aggregator quota, or not collect from it.
+func (a *Aggregator) isCutOff(study *fedfencev1.Study) bool {
+	return a.config.View.GetPresence().AreCutOff(a.config.Name, study.GetCoordinator())
 }
 
 // CheckAdmission returns ledger time, or the refusal that every check-in and

@@ -83,7 +83,7 @@ func (a *Aggregator) checkEligibility(r *round, mandate uint32, device protocol.
 func (a *Aggregator) admitDevice(ctx context.Context, r *round, mandate uint32, v *visit, verdict schedule.Verdict, timeMs int64) ([]byte, protocol.RefusalCode) {
 	selectedCount, isFull := r.getQuotaStatus(mandate)
 	switch drainPosition := a.drainPosition.Load(); {
-	case v.isReplyFull, drainPosition != 0 && r.info.GetOpenPosition() > drainPosition:
+	case v.isReplyFull, a.isCutOff(v.study), drainPosition != 0 && r.info.GetOpenPosition() > drainPosition:
 		return nil, protocol.CodeUnavailable
 	case verdict == schedule.AlreadySelected:
 	case isFull:

@@ -167,7 +167,7 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySched
 	if isCurrent(previous) || previous != nil && uint64(previous.Round) > study.GetLastRound().GetNumber() {
 		return s, previous
 	}
-	ready := a.config.View.GetPresence().ListReady()
+	ready := a.config.View.GetPresence().RestrictToCoordinator(study.GetCoordinator()).ListReady()
 	p := &studyPlan{
 		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
 		study: study, coveredCount: s.GetStatus().CoveredCount, serverCount: max(len(ready), 1), transferBytes: s.estimateTransferBytes(study),

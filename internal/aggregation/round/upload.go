@@ -99,6 +99,8 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, newRefusal(protocol.CodeMalformed, "the scale exponent is %d, expected at most %d", upload.ScaleExponent, r.format.MaxScaleExponent)
 	case !a.config.View.AuthorizesDevice(upload.Study, upload.Mandate, device, r.coverage, timeMs):
 		return nil, r.refuseNotCovered(timeMs)
+	case a.isCutOff(study):
+		return nil, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator is cut off from the study's coordinator")
 	}
 	return r, nil
 }

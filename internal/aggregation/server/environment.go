@@ -148,6 +148,10 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 	var running sync.WaitGroup
 	for i, call := range calls {
 		running.Go(func() {
+			if count := e.peers.getTransferCount(call.Peer); !call.Request.GetBitmapsOnly() {
+				count.Add(1)
+				defer count.Add(-1)
+			}
 			ctx, cancel := context.WithTimeout(ctx, call.Timeout)
 			defer cancel()
 			response, err := e.peers.getClient(call.Peer).Collect(ctx, call.Request)

@@ -80,10 +80,9 @@ func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
 	request := &fedfencev1.HeartbeatRequest{KnownPosition: s.view.GetPosition(), NodeTrustPosition: s.config.GetTrustPosition()}
 	// An aggregator whose view is stale can neither admit nor coordinate, so it does not claim to be ready.
 	if _, fresh := s.view.GetTime(time.Now()); fresh {
-		request.Presence = &fedfencev1.AggregatorPresence{
-			Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address, Encodings: uint32(protocol.AllEncodings),
-			DeclinesCoordination: s.coordinator.DeclinesCoordination(), SecretGeneration: s.config.GetSecrets().Generation,
-		}
+		request.Presence = s.coordinator.NewPresence()
+		request.Presence.PeerAddress, request.Presence.DeviceAddress = s.config.PeerAddress, s.config.Address
+		request.Presence.Encodings, request.Presence.SecretGeneration = uint32(protocol.AllEncodings), s.config.GetSecrets().Generation
 		request.Presence.CertificateSerialNumber = s.config.GetCredential().Leaf.SerialNumber.Bytes()
 		request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
 	}

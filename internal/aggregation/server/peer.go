@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -103,6 +104,14 @@ type peerClients struct {
 	httpClient *http.Client
 	// remote maps a peer address to its client.
 	remote sync.Map
+	// transferCounts maps a peer's name to the result of getTransferCount.
+	transferCounts sync.Map
+}
+
+// getTransferCount returns the number of sums that are being collected from peer.
+func (c *peerClients) getTransferCount(peer view.Peer) *atomic.Int64 {
+	count, _ := c.transferCounts.LoadOrStore(peer.Name, new(atomic.Int64))
+	return count.(*atomic.Int64)
 }
 
 func (c *peerClients) getClient(peer view.Peer) fedfencev1connect.AggregatorServiceClient {

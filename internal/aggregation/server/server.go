@@ -66,7 +66,7 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 	s.environment, s.ownership = &environment{server: s}, newOwnershipLog(config.Name, config.Logger, config.Metrics)
 	macKey, scheduleKey := deriveKeys(config.GetSecrets())
 	s.aggregator = round.New(round.Config{
-		Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
+		Name: config.Name, Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
 		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart,
 		View: s.view, Retention: store, Environment: savingEnvironment{s.environment},
 	})

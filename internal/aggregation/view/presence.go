@@ -23,6 +23,10 @@ type Peer struct {
 	PeerAddress string
 	// DeclinesCoordination is set while the aggregator drains or has resigned.
 	DeclinesCoordination bool
+	// DeclinedStudyIDs are the studies that it has recently failed to publish.
+	DeclinedStudyIDs []uint32
+	// unreachableNames are the aggregators that it cannot call.
+	unreachableNames []string
 	// CPULimit and LinkLimit are nil unless the resource has been saturated.
 	CPULimit, LinkLimit *fedfencev1.ResourceLimit
 	// encodings are those that the aggregator supports.
@@ -33,6 +37,11 @@ type Peer struct {
 
 // IsReady reports whether the ledger leader heard from the aggregator recently.
 func (p Peer) IsReady() bool { return p.silence < readyTimeout }
+
+// IsCutOffFrom reports whether two ready aggregators cannot call each other in both directions, as a round needs for quota and collection.
+func (p Peer) IsCutOffFrom(other Peer) bool {
+	return p.IsReady() && other.IsReady() && (slices.Contains(p.unreachableNames, other.Name) || slices.Contains(other.unreachableNames, p.Name))
+}
 
 // Presence is the set of nodes as of the latest heartbeat. It is immutable.
 type Presence struct {
@@ -52,8 +61,8 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 	for _, reported := range reply.GetAggregators() {
 		next.Aggregators = append(next.Aggregators, Peer{
 			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
-			DeclinesCoordination: reported.GetDeclinesCoordination(),
-			CPULimit:             reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(),
+			DeclinesCoordination: reported.GetDeclinesCoordination(), DeclinedStudyIDs: reported.GetDeclinedStudyIds(), unreachableNames: reported.GetUnreachablePeers(),
+			CPULimit: reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(),
 			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond, encodings: protocol.Encodings(reported.GetEncodings()),
 		})
 	}
@@ -69,7 +78,8 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 
 func (p Presence) hasSameReadiness(other Presence) bool {
 	return p.Complete == other.Complete && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
-		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination
+		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination &&
+			slices.Equal(a.DeclinedStudyIDs, b.DeclinedStudyIDs) && slices.Equal(a.unreachableNames, b.unreachableNames)
 	})
 }
 
@@ -80,6 +90,25 @@ func (p Presence) FindAggregator(name string) (Peer, bool) {
 		return Peer{}, false
 	}
 	return p.Aggregators[i], true
+}
+
+// AreCutOff is IsCutOffFrom by name. It is false for an unknown name.
+func (p Presence) AreCutOff(firstName, secondName string) bool {
+	first, _ := p.FindAggregator(firstName)
+	second, _ := p.FindAggregator(secondName)
+	return first.IsCutOffFrom(second)
+}
+
+// RestrictToCoordinator returns a presence in which the aggregators that are cut off from the named one are not ready.
+func (p Presence) RestrictToCoordinator(name string) Presence {
+	coordinator, _ := p.FindAggregator(name)
+	p.Aggregators = slices.Clone(p.Aggregators)
+	for i, peer := range p.Aggregators {
+		if peer.IsCutOffFrom(coordinator) {
+			p.Aggregators[i].silence = readyTimeout
+		}
+	}
+	return p
 }
 
 // GetCommonEncodings returns the encodings that all aggregators support. A device may upload to any of them.

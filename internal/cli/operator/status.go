@@ -53,6 +53,7 @@ type aggregatorRecord struct {
 	Address        command.UserText `json:"address"`
 	State          string           `json:"state"`
 	HeartbeatAgeMs *uint32          `json:"heartbeat_age_ms"`
+	Detail         command.UserText `json:"detail"`
 }
 
 func NewStatusCommand() *cobra.Command {
@@ -183,6 +184,11 @@ func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.Get
 		} else if presence.GetDeclinesCoordination() {
 			record.State = "not_coordinating"
 		}
+		if names := presence.GetUnreachablePeers(); len(names) > 0 {
+			record.Detail = command.UserText("cannot reach the peer port of " + strings.Join(names, ", "))
+		} else if studyIDs := presence.GetDeclinedStudyIds(); len(studyIDs) > 0 {
+			record.Detail = command.UserText(fmt.Sprint("recently failed to publish the studies ", studyIDs))
+		}
 		if index := slices.IndexFunc(records, func(other aggregatorRecord) bool { return other.Name == record.Name }); index >= 0 {
 			records[index] = record
 		} else {
@@ -207,11 +213,11 @@ func (s StatusRecord) printText(writer io.Writer) {
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d of %d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.ClusterVersion, r.MaxClusterVersion, r.Detail)
 	})
-	command.PrintSection(writer, "Aggregators", "NAME\tADDRESS\tSTATE\tLAST HEARTBEAT", s.Aggregators, func(a aggregatorRecord) string {
+	command.PrintSection(writer, "Aggregators", "NAME\tADDRESS\tSTATE\tLAST HEARTBEAT\tDETAIL", s.Aggregators, func(a aggregatorRecord) string {
 		age := "-"
 		if a.HeartbeatAgeMs != nil {
 			age = fmt.Sprintf("%d ms ago", *a.HeartbeatAgeMs)
 		}
-		return fmt.Sprintf("%s\t%s\t%s\t%s", a.Name, a.Address, a.State, age)
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s", a.Name, a.Address, a.State, age, a.Detail)
 	})
 }
