@@ -37,6 +37,7 @@ var (
 		"SecurityService": {pki.RoleOperator}, "ReportBackup": {pki.RoleAuditor},
 		"ListAccesses": {pki.RoleAuditor, pki.RoleOperator}, "ListMemberNames": {pki.RoleAuditor, pki.RoleOperator},
 		"HistoryService": {pki.RoleOperator}, "ListMissingHistory": {pki.RoleLedger},
+		"CheckHistory": {pki.RoleOperator, pki.RoleLedger}, "RepairHistory": {pki.RoleOperator, pki.RoleLedger},
 		"ProgressService": readers, "GetProgress": {pki.RoleLedger, pki.RoleAggregator}, "ReceiptService": allRoles, "GetVersionReceipt": readers,
 	}
 )
