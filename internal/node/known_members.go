@@ -17,11 +17,19 @@ type KnownMembers struct {
 	ClusterID     protocol.ClusterID `json:"cluster_id"`
 	// VoterNames are the members that vote, or did before they rejoined as learners. They are empty until the replica has run.
 	VoterNames []string `json:"voter_names,omitempty"`
+	// VoterAddresses are theirs, as of AppliedIndex. A log that ends before that Raft index is an older one.
+	VoterAddresses []string `json:"voter_addresses,omitempty"`
+	AppliedIndex   uint64   `json:"applied_index,omitempty"`
 	// AddedNames are the ledgers that were provisioned since the replica last served. They may have become members.
 	AddedNames []string `json:"added_names,omitempty"`
 }
 
-// LoadKnownMembers returns no names if the file at path is missing, or belongs to the cluster before a restore.
+// NewKnownMembers returns the content of the file in a new node directory.
+func NewKnownMembers(clusterID protocol.ClusterID) KnownMembers {
+	return KnownMembers{FormatVersion: knownMembersFormatVersion, ClusterID: clusterID}
+}
+
+// LoadKnownMembers returns the zero value if the file at path is missing, or belongs to the cluster before a restore.
 func LoadKnownMembers(path string, clusterID protocol.ClusterID) (known KnownMembers, err error) {
 	err = jsonfile.ReadValue(path, knownMembersFormatVersion, &known)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && known.ClusterID != clusterID {
@@ -35,7 +43,7 @@ func UpdateKnownMembers(path string, clusterID protocol.ClusterID, update func(*
 	var known KnownMembers
 	return jsonfile.UpdateValue(path, knownMembersFormatVersion, &known, func() error {
 		if known.FormatVersion == 0 || known.ClusterID != clusterID {
-			known = KnownMembers{FormatVersion: knownMembersFormatVersion, ClusterID: clusterID}
+			known = NewKnownMembers(clusterID)
 		}
 		update(&known)
 		return nil

@@ -7,5 +7,5 @@
 - **Fix:** A recovering replica records the position and then refuses the call. Without a leader it stores a position beyond its log until it has recovered. An aggregator that reaches no replica calls all of them 25 ms apart.
 - **Test:** `TestRecoveringReplicaUsesPositionOfAggregator`, `TestPositionReportedByAggregatorSurvivesRestart` and `TestSilentReplicasDoNotDelayEvidenceForRecoveringOne` failed without the fix.
   The case's set-up expects `status` to exit with 0 while a replica is down, which it no longer does. With that exit status ignored, the case and its control
-  passed on a build that did not yet detect a restore in place.
+  passed on a build that did not yet detect a restore in place. A tester, a model, confirmed that this copy is as strict.
 - **Cost:** A new field of the log's identity record, which earlier releases ignore.

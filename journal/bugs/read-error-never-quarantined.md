@@ -6,4 +6,4 @@
 - **Cause:** Only checksum failures counted as damage.
 - **Fix:** A start repeats a load that fails with EIO from a read, and treats a second failure as damage.
 - **Test:** `TestOnlyPersistentReadFailureAtStartIsQuarantined` failed without the fix.
-- **Cost:** Storage that fails reads for a while but accepts renames is set aside although it may be intact. Quarantined data is kept.
+- **Cost:** Intact data may be set aside after transient errors, but only [while a majority serves](transient-read-errors-stop-cluster.md). Quarantined data is kept.

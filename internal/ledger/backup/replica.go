@@ -114,6 +114,7 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, [
 	}
 	copied, log, err := storage.Open(storage.Options{
 		FS: vfs.Default, Directory: directory, Name: config.Name, Cluster: config.Cluster.ID, GetFileID: raftlog.GetSystemFileID, Logger: config.Logger,
+		IgnoresWatermark: true,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -10,9 +12,29 @@ import (
 
 // knownMembers is what the replica has last written to Config.KnownMembersPath.
 type knownMembers struct {
-	mutex sync.Mutex
-	node.KnownMembers
-	hasWriteFailed bool
+	voterNames atomic.Pointer[[]string]
+	// mutex guards the file and the remaining fields.
+	mutex                     sync.Mutex
+	isWritten, hasWriteFailed bool
+}
+
+// loadKnownMembers deletes a damaged file, which storeKnownMembers then writes again.
+func loadKnownMembers(config Config) node.KnownMembers {
+	known, err := node.LoadKnownMembers(config.KnownMembersPath, config.Cluster)
+	if err != nil {
+		config.Logger.Error("replacing the damaged names of the voters", "error", err, "removal_error", os.Remove(config.KnownMembersPath))
+		return node.KnownMembers{}
+	}
+	return known
+}
+
+func listPeerAddresses(config Config, known node.KnownMembers) []string {
+	addresses := slices.Clone(known.VoterAddresses)
+	for _, seed := range config.Seeds {
+		addresses = append(addresses, seed.Address)
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == config.Address })
 }
 
 // hasPeers reports whether another replica holds the ledger. The seeds predate all changes of the membership.
@@ -23,28 +45,36 @@ func hasPeers(config Config, known node.KnownMembers) bool {
 	return slices.ContainsFunc(config.Seeds, func(seed *v1.Member) bool { return seed.Name != config.Name })
 }
 
-// storeKnownMembers follows the applied membership. Until the replica serves, that may be an old one.
-func (r *Replica) storeKnownMembers(retriesFailure bool) {
-	if r.config.KnownMembersPath == "" || !r.IsServing() {
-		return
-	}
-	known := &r.knownMembers
-	known.mutex.Lock()
-	defer known.mutex.Unlock()
-	var names []string
-	for _, member := range r.ListMembers() {
-		if member.Voter || slices.Contains(known.VoterNames, member.Name) {
-			names = append(names, member.Name)
+func (k *knownMembers) listVoters(members []*v1.Member) (names, addresses []string, hasChanged bool) {
+	previousNames := *k.voterNames.Load()
+	for _, member := range members {
+		if member.Voter || slices.Contains(previousNames, member.Name) {
+			names, addresses = append(names, member.Name), append(addresses, member.Address)
 		}
 	}
-	if slices.Equal(names, known.VoterNames) && len(known.AddedNames) == 0 && (!known.hasWriteFailed || !retriesFailure) {
+	return names, addresses, !slices.Equal(names, previousNames)
+}
+
+// storeKnownMembers follows the applied membership. Until the replica serves, that may be an old one.
+// With isPeriodic it also writes the file once in each process, and after a failure.
+func (r *Replica) storeKnownMembers(isPeriodic bool) {
+	known := &r.knownMembers
+	if _, _, hasChanged := known.listVoters(r.ListMembers()); r.config.KnownMembersPath == "" || !r.IsServing() || !hasChanged && !isPeriodic {
 		return
 	}
-	setNames := func(stored *node.KnownMembers) { stored.VoterNames, stored.AddedNames = names, nil }
-	setNames(&known.KnownMembers)
-	err := node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, setNames)
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	state := r.ledger.GetState()
+	names, addresses, hasChanged := known.listVoters(state.Membership.GetMembers())
+	if !hasChanged && known.isWritten {
+		return
+	}
+	err := node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, func(stored *node.KnownMembers) {
+		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames = names, addresses, state.AppliedIndex, nil
+	})
 	if err != nil && !known.hasWriteFailed {
 		r.config.Logger.Error("storing the names of the voters failed", "error", err)
 	}
-	known.hasWriteFailed = err != nil
+	known.voterNames.Store(&names)
+	known.isWritten, known.hasWriteFailed = err == nil, err != nil
 }

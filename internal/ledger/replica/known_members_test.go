@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
@@ -48,10 +51,7 @@ func TestCopyFromBeforeGrowthWaitsForLaterMembers(t *testing.T) {
 			require.NoError(t, os.RemoveAll(directory))
 			require.NoError(t, os.CopyFS(directory, os.DirFS(copyDirectory)))
 			c.startServer(first)
-			require.Eventually(t, func() bool {
-				return first.IsServing() || strings.Contains(first.GetStatus().RecoveryState, "the addition of ledger-1")
-			}, testTimeout, 5*time.Millisecond)
-			require.Never(t, first.IsServing, time.Second, 5*time.Millisecond)
+			c.requireWaiting(first, "the addition of ledger-1")
 			c.startServer(c.servers[1])
 			c.startServer(c.servers[2])
 			c.waitUntilHealthy()
@@ -77,4 +77,64 @@ func TestQuarantineFollowsTheMembership(t *testing.T) {
 	_, err := replica.Start(last.config)
 	require.ErrorIs(t, err, raftlog.ErrCorrupt)
 	require.NoDirExists(t, filepath.Join(last.config.Directory, "quarantine"))
+}
+
+func (c *testCluster) requireWaiting(s *testServer, expectedState string) {
+	require.Eventually(c.t, func() bool {
+		return s.IsServing() || strings.Contains(s.GetStatus().RecoveryState, expectedState)
+	}, testTimeout, 5*time.Millisecond)
+	require.Never(c.t, s.IsServing, time.Second, 5*time.Millisecond)
+}
+
+// moveData leaves the original at the returned path, as a move to a new disk does.
+func (c *testCluster) moveData(s *testServer) string {
+	originalPath := s.config.Directory + "-original"
+	require.NoError(c.t, os.Rename(s.config.Directory, originalPath))
+	require.NoError(c.t, os.CopyFS(s.config.Directory, os.DirFS(originalPath)))
+	return originalPath
+}
+
+func TestOriginalDataFromBeforeGrowthWaitsForLaterMembers(t *testing.T) {
+	c := newTestCluster(t, 1, nil)
+	first := c.servers[0]
+	c.stopServer(first)
+	originalPath := c.moveData(first)
+	c.startServer(first)
+	c.growCluster(func() {})
+	for _, s := range c.servers {
+		c.stopServer(s)
+	}
+	require.NoError(t, os.RemoveAll(first.config.Directory))
+	require.NoError(t, os.Rename(originalPath, first.config.Directory))
+	c.startServer(first)
+	c.requireWaiting(first, "the addition of ledger-1")
+}
+
+func TestUnusedCopyOfSingleReplicaStartsOnlyWithItsMembersFile(t *testing.T) {
+	for _, hasFile := range []bool{false, true} {
+		c := &testCluster{t: t, ctx: t.Context(), nodes: nodetest.NewCluster(t, 1, 1)}
+		s := c.addServer(c.nodes.Ledgers[0])
+		require.NoError(t, replica.BootstrapDirectory(vfs.Default, s.config.Directory, s.node.Name, s.node.ListLedgerMembers()))
+		c.moveData(s)
+		if !hasFile {
+			require.NoError(t, os.RemoveAll(s.config.KnownMembersPath))
+		}
+		if c.startServer(s); hasFile {
+			c.waitUntilHealthy()
+		} else {
+			c.requireWaiting(s, "has never run")
+		}
+	}
+}
+
+func TestDamagedMembersFileIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 3, nil)
+	s := c.servers[0]
+	c.stopServer(s)
+	require.NoError(t, os.WriteFile(s.config.KnownMembersPath, []byte("z"), 0o600))
+	c.startServer(s)
+	require.Eventually(t, func() bool {
+		known, err := node.LoadKnownMembers(s.config.KnownMembersPath, s.config.Cluster)
+		return err == nil && len(known.VoterNames) == 3
+	}, testTimeout, 5*time.Millisecond)
 }

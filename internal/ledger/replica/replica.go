@@ -29,7 +29,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/transport"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
-	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -64,6 +63,8 @@ type Config struct {
 	Directory string
 	// KnownMembersPath, unless empty, is the file of node.KnownMembers. It must be outside Directory.
 	KnownMembersPath string
+	// DetectOtherMajority is that of storage.Options, given the addresses of other replicas.
+	DetectOtherMajority func(addresses []string) bool
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
 	// Dial opens a mutual TLS connection with ALPN to a replica.
@@ -140,9 +141,9 @@ func Start(config Config) (*Replica, error) {
 	}
 	options := newStorageOptions(config.FS, config.Directory, config.Name)
 	options.Cluster, options.Logger = config.Cluster, config.Logger
-	known, err := node.LoadKnownMembers(config.KnownMembersPath, config.Cluster)
-	if err != nil {
-		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
+	known := loadKnownMembers(config)
+	if config.DetectOtherMajority != nil {
+		options.DetectOtherMajority = func() bool { return config.DetectOtherMajority(listPeerAddresses(config, known)) }
 	}
 	options.HasPeers = hasPeers(config, known)
 	store, content, err := storage.Open(options)
@@ -159,7 +160,7 @@ func Start(config Config) (*Replica, error) {
 		flushes:   make(chan struct{}, 1),
 		waiters:   map[uint64]chan *peerv1.Response{},
 	}
-	r.knownMembers.KnownMembers = known
+	r.knownMembers.voterNames.Store(&known.VoterNames)
 	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
 	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
@@ -168,6 +169,8 @@ func Start(config Config) (*Replica, error) {
 		Address:            config.Address,
 		Seeds:              config.Seeds,
 		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames),
+		KnownAppliedIndex:  known.AppliedIndex,
+		LacksKnownMembers:  config.KnownMembersPath != "" && known.FormatVersion == 0,
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,

@@ -29,3 +29,15 @@ func TestRecoveringReplicaUsesPositionOfAggregator(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
 	restartUntil(1, "an aggregator has seen entries beyond every reachable log")
 }
+
+func TestStoppedReplicaDetectsWhetherTheOthersAreAMajority(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	hasMajority := func() bool {
+		return detectOtherMajority(c.Ledgers[0], []string{c.Ledgers[1].Address, c.Ledgers[2].Address})
+	}
+	c.stopFuncs[0]()
+	c.waitUntil(hasMajority)
+	c.stopFuncs[1]()
+	require.False(t, hasMajority())
+}

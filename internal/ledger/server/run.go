@@ -114,6 +114,7 @@ func startReplica(config *node.Config, isPromotable func() bool) (*replica.Repli
 		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath,
 		Name: config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
 		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
+		DetectOtherMajority: func(addresses []string) bool { return detectOtherMajority(config, addresses) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
 			if err != nil {

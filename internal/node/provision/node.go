@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -118,6 +119,11 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 	identity := pki.Identity{Role: planned.Role, Name: name}
 	if _, err := signer.writeCredential(filepath.Join(nodeDirectory, node.CredentialFileName), identity, pki.GetDefaultExpiry(), slices.Compact(hosts)...); err != nil {
 		return err
+	}
+	if planned.Role == pki.RoleLedger {
+		if err := jsonfile.WriteValue(filepath.Join(nodeDirectory, node.KnownMembersFileName), node.NewKnownMembers(cluster.ID), 0o600); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
 		node.SaveSettings(nodeDirectory, &settings),

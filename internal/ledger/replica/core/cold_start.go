@@ -97,6 +97,8 @@ func (c *Core) evaluateColdStart() coldStart {
 	case result.isComplete && result.trustedVoterCount >= quorum && absentName == "":
 	case c.identity.RollbackSuspected && absentName != "":
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy, and may be older than the addition of " + absentName
+	case c.identity.RollbackSuspected && c.config.LacksKnownMembers && c.identity.Incarnation == 0 && quorum == 1:
+		result.blockingReason = "waiting for a leader: the data directory is a copy that has never run, and the cluster may have grown since"
 	case c.identity.RollbackSuspected && !result.isComplete:
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy"
 	case result.trustedVoterCount < quorum && !result.isComplete:

@@ -43,9 +43,13 @@ type Config struct {
 	Seeds []*v1.Member
 	// KnownMemberNames come from outside the data directory, whose membership may be that of an older copy.
 	KnownMemberNames []string
-	Ledger           StateReader
-	Random           *rand.Rand
-	Logger           *slog.Logger
+	// KnownAppliedIndex, from the same source, is an index that this replica has applied.
+	KnownAppliedIndex uint64
+	// LacksKnownMembers is set if that source is missing, as in the directories of earlier releases.
+	LacksKnownMembers bool
+	Ledger            StateReader
+	Random            *rand.Rand
+	Logger            *slog.Logger
 	// MaxClusterVersion is the highest cluster version that the ledger can apply.
 	MaxClusterVersion uint32
 	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
@@ -184,6 +188,9 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 	admission := c.identity.GetAdmission()
 	c.observeMembership(committedMembership{entry: admission.GetMembershipEntry(), members: admission.GetMembership().GetMembers()})
 	c.recovery.timeout, c.recovery.knownPosition = initialRecoveryTimeout, c.identity.GetReportedPosition()
+	if c.log.getLastEntry().Index < config.KnownAppliedIndex {
+		c.suspectRollback("the node directory remembers a longer log")
+	}
 	c.startProbing("start")
 	return c, nil
 }

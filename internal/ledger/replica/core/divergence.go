@@ -37,6 +37,11 @@ func (c *Core) rejectDivergentMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgAppResp:
 		return message.GetTerm() == c.log.hardState.Term && !message.GetReject() && message.GetIndex() > c.log.getLastEntry().Index
+	case raftpb.MsgHeartbeat:
+		if message.GetCommit() > c.log.getLastEntry().Index {
+			c.suspectRollback("the leader remembers a longer log")
+			return true
+		}
 	case raftpb.MsgApp:
 		hasConflict = isConflicting(message.GetLogTerm(), message.GetIndex()) ||
 			slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return isConflicting(entry.GetTerm(), entry.GetIndex()) })

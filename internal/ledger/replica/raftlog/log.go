@@ -3,8 +3,8 @@
 // The log is a sequence of zero-filled segment files. An append overwrites and syncs
 // a segment, and then the watermark file. The watermark distinguishes a damaged last
 // record, which may have been acknowledged, from a torn write, which was not.
-// Earlier releases, to which a replica can return during an upgrade, ignore it. They rely
-// on the seal: an empty frame after the last record, which the next append overwrites.
+// The seal, an empty frame after the last record, shows that the watermark's write has ended. The next
+// append overwrites it. Earlier releases, to which a replica can return during an upgrade, read only the seal.
 package raftlog
 
 import (
@@ -35,6 +35,8 @@ type Options struct {
 	Directory    string
 	SegmentBytes int
 	GetFileID    func(path string) (FileID, error)
+	// IgnoresWatermark is for salvaging the intact records of a copy that will never vote.
+	IgnoresWatermark bool
 }
 
 // Log is the writer. PrepareSegment may run concurrently with the other methods,
@@ -144,8 +146,7 @@ func (l *Log) writeRecord(record *peerv1.LogRecord) error {
 		return fmt.Errorf("sync raft log: %w", err)
 	}
 	l.offset += size
-	_, err = l.writeFrame(l.file, l.getSegmentNumber(), l.offset, nil)
-	return err
+	return nil
 }
 
 func (l *Log) writeFrame(file vfs.File, number uint64, offset int, record *peerv1.LogRecord) (size int, err error) {

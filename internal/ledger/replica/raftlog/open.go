@@ -116,6 +116,7 @@ func (l *Log) openFiles(tail segmentTail, durableEnd *watermark) error {
 type segmentTail struct {
 	fingerprint uint64
 	continued   bool
+	isSealed    bool
 }
 
 func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, err error) {
@@ -150,6 +151,7 @@ func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, er
 		}
 		tail.continued = record.Continued
 	}
+	_, tail.isSealed = decodeFrame(data, number, endOffset)
 	l.offset = endOffset
 	l.segments = append(l.segments, segment{number: number, previousIndex: header.PreviousEntry.GetIndex()})
 	return tail, nil
@@ -163,7 +165,7 @@ func (l *Log) resumeSegment(tail segmentTail, durableEnd *watermark) error {
 	if err != nil {
 		return err
 	}
-	isOverwritten, err := l.detectOverwrite(durableEnd)
+	isOverwritten, err := l.detectOverwrite(durableEnd, tail.isSealed)
 	if err != nil {
 		return err
 	}

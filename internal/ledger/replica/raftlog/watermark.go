@@ -17,6 +17,8 @@ const (
 	watermarkName = "watermark"
 	// changeTimeToleranceNs is how much later than its writer's clock a write may set the change time.
 	changeTimeToleranceNs = int64(20 * time.Millisecond)
+	// unsealedToleranceNs is added to it if a crash may have prevented the repetition of a delayed write.
+	unsealedToleranceNs = int64(time.Minute)
 )
 
 // watermark is the end of the records that the replica may have acknowledged. Its file holds
@@ -44,6 +46,9 @@ func decodeWatermark(data []byte) *watermark {
 
 // checkWatermark compares the watermark with the segments that were read. It returns nil for a log that has none yet.
 func (l *Log) checkWatermark() (*watermark, error) {
+	if l.options.IgnoresWatermark {
+		return nil, nil
+	}
 	data, err := readFile(l.options.FS, l.getPath(watermarkName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read raft log watermark: %w", err)
@@ -60,18 +65,27 @@ func (l *Log) checkWatermark() (*watermark, error) {
 
 // detectOverwrite reports whether another program has replaced the log's content in place.
 // Without a watermark, that shows only if it also restored the modification time.
-func (l *Log) detectOverwrite(w *watermark) (bool, error) {
+func (l *Log) detectOverwrite(w *watermark, isSealed bool) (bool, error) {
 	if w == nil {
 		id, err := l.options.GetFileID(l.getSegmentPath(l.getSegmentNumber()))
 		return id.ChangeTimeNs > id.ModificationTimeNs+changeTimeToleranceNs, err
 	}
+	writeTimeNs := w.WriteTimeNs
+	if !isSealed && w.Offset == uint64(l.offset) {
+		writeTimeNs += unsealedToleranceNs
+	}
 	id, err := l.options.GetFileID(l.getPath(watermarkName))
-	return id.ChangeTimeNs > min(id.ModificationTimeNs, w.WriteTimeNs)+changeTimeToleranceNs, err
+	return id.ChangeTimeNs > min(id.ModificationTimeNs, writeTimeNs)+changeTimeToleranceNs, err
 }
 
 func (l *Log) openWatermark() (err error) {
 	if l.watermarkFile, err = l.options.FS.OpenReadWrite(l.getPath(watermarkName), vfs.WriteCategoryUnspecified); err != nil {
 		return fmt.Errorf("open raft log watermark: %w", err)
+	}
+	if l.file != nil {
+		if _, err := l.file.WriteAt(make([]byte, frameHeaderSize), int64(l.offset)); err != nil {
+			return fmt.Errorf("clear raft log seal: %w", err)
+		}
 	}
 	return errors.Join(l.advanceWatermark(), durablevfs.SyncDirectory(l.options.FS, l.options.Directory))
 }
@@ -79,6 +93,9 @@ func (l *Log) openWatermark() (err error) {
 // advanceWatermark must follow the sync of the records. One sync for both would let a torn record look damaged.
 func (l *Log) advanceWatermark() error {
 	err := l.writeWatermark(0)
+	if err == nil && l.file != nil {
+		_, err = l.writeFrame(l.file, l.getSegmentNumber(), l.offset, nil)
+	}
 	if err == nil {
 		err = l.watermarkFile.SyncData()
 	}

@@ -71,6 +71,8 @@ func TestDamagedWatermarkIsReported(t *testing.T) {
 			require.NoError(t, damage(filepath.Join(options.Directory, "watermark")))
 			_, _, err := Open(options, "ledger-0")
 			require.ErrorIs(t, err, ErrCorrupt)
+			options.IgnoresWatermark = true
+			require.EqualValues(t, 30, reopenLog(t, options).GetLastIndex())
 		})
 	}
 }
@@ -135,4 +137,29 @@ func TestLogOfEarlierReleaseGetsWatermark(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	_, _, err = Open(options, "ledger-0")
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestCrashAfterDelayedWatermarkWriteIsNoOverwrite(t *testing.T) {
+	// The first write is that of Open.
+	for _, delayedNumber := range []int{1, 2} {
+		options, _, _ := createLog(t)
+		failing, writeCount := options, 0
+		failing.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if writeCount == delayedNumber {
+				return errorfs.ErrInjected
+			}
+			if op.Kind == errorfs.OpFileWriteAt && filepath.Base(op.Path) == watermarkName {
+				if writeCount++; writeCount == delayedNumber {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			return nil
+		}))
+		log, _, err := Open(failing, "ledger-0")
+		if err == nil {
+			err = errors.Join(log.AppendRecord(newEntryRecord(1, 31, 10)), log.Close())
+		}
+		require.ErrorIs(t, err, errorfs.ErrInjected)
+		require.False(t, reopenLog(t, options).Identity.RollbackSuspected)
+	}
 }

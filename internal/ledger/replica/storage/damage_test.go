@@ -151,7 +151,10 @@ func TestOnlyPersistentReadFailureAtStartIsQuarantined(t *testing.T) {
 			options.HasPeers = false
 			_, _, err := Open(options)
 			require.ErrorIs(t, err, syscall.EIO)
-			options.HasPeers = true
+			options.HasPeers, options.DetectOtherMajority = true, func() bool { return false }
+			_, _, err = Open(options)
+			require.ErrorIs(t, err, syscall.EIO)
+			options.DetectOtherMajority = func() bool { return true }
 			require.Zero(t, getPositionAfterRestart(t, options))
 		})
 	}

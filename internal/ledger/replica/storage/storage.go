@@ -41,10 +41,15 @@ type Options struct {
 	Name    string
 	Cluster protocol.ClusterID
 	// HasPeers allows Open to set damaged data aside. The only replica keeps it and fails.
-	HasPeers     bool
-	SegmentBytes int
-	GetFileID    func(path string) (raftlog.FileID, error)
-	Logger       *slog.Logger
+	HasPeers bool
+	// DetectOtherMajority, unless nil, must confirm that a majority serves without this replica before Open
+	// sets unreadable data aside. That data may be intact, and the cluster may be unable to continue without it.
+	DetectOtherMajority func() bool
+	// IgnoresWatermark is that of raftlog.Options.
+	IgnoresWatermark bool
+	SegmentBytes     int
+	GetFileID        func(path string) (raftlog.FileID, error)
+	Logger           *slog.Logger
 }
 
 // Storage is an open data directory. RunWriteTask, RunApplyTask and FlushLedger each have one caller
@@ -70,7 +75,9 @@ func (o Options) getPath(names ...string) string {
 }
 
 func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
-	return raftlog.Open(raftlog.Options{FS: o.FS, Directory: o.getPath(LogDirectoryName), SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID}, o.Name)
+	return raftlog.Open(raftlog.Options{
+		FS: o.FS, Directory: o.getPath(LogDirectoryName), SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID, IgnoresWatermark: o.IgnoresWatermark,
+	}, o.Name)
 }
 
 // BootstrapMember prepares the directory of one member of a new cluster.
@@ -113,6 +120,9 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	s.AdjustBallast()
 	content, err := s.loadContent()
 	if statemachine.IsReadFailure(err) {
+		if options.DetectOtherMajority != nil && !options.DetectOtherMajority() {
+			return nil, nil, errors.Join(fmt.Errorf("keeping the unreadable data, because no majority serves without it: %w", err), s.Close())
+		}
 		// Only a failure that repeats is damage. Closing may fail for the same reason.
 		_ = s.closeData()
 		content, err = s.loadContent()
