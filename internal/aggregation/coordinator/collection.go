@@ -163,6 +163,10 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 			stable = stable && c.partials[i].accepted.IsEmpty()
 			continue
 		}
+		// Only the first release sends no process ID. It ignores a round's query, so its devices have trained instead.
+		if response.GetProcessId() == 0 && c.study.GetLastRound().GetQuery() != nil {
+			response = new(fedfencev1.CollectResponse)
+		}
 		p, err := parsePartial(c.partials[i], response)
 		if err != nil {
 			return false, fmt.Errorf("reply of %s: %w", p.peer.Name, err)

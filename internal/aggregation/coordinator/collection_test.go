@@ -34,20 +34,25 @@ func (e mockEnvironment) CollectShares(_ context.Context, calls []CollectCall) (
 		responses = append(responses, &fedfencev1.CollectResponse{
 			Accepted: consent.MarshalBitmap(accepted), Contributors: consent.MarshalBitmap(contributors), TotalWeight: count,
 			Sum: tensor.Sum{int64(count) << aggregator.scaleExponent}.AppendEncoding(nil), ScaleExponent: aggregator.scaleExponent,
+			ProcessId: uint64(aggregator.scaleExponent), // The first release sends neither.
 		})
 	}
 	return responses
 }
 
 func collectAggregate(t *testing.T, aggregators map[string]mockAggregator) *aggregate {
+	return collectRound(t, nil, aggregators)
+}
+
+func collectRound(t *testing.T, round *fedfencev1.Round, aggregators map[string]mockAggregator) *aggregate {
 	var presence view.Presence
 	for name := range aggregators {
 		presence.Aggregators = append(presence.Aggregators, view.Peer{Name: name})
 	}
-	study := &fedfencev1.Study{ParameterCount: 1, Config: &fedfencev1.RoundConfig{CohortSize: 100, MaxScaleExponent: 4}}
+	study := &fedfencev1.Study{ParameterCount: 1, LastRound: round, Config: &fedfencev1.RoundConfig{CohortSize: 100, MaxScaleExponent: 4}}
 	c := newCollection(mockEnvironment{aggregators: aggregators}, study, presence)
 	require.NoError(t, c.collectShares(t.Context()))
-	result := newAggregate(tensor.NewRoundFormat(study), nil)
+	result := newAggregate(tensor.UpdateFormat{ParameterCount: 1, MaxScaleExponent: 4}, nil)
 	require.NoError(t, result.replacePartials(c.partials))
 	return result
 }
@@ -55,6 +60,13 @@ func collectAggregate(t *testing.T, aggregators map[string]mockAggregator) *aggr
 func TestShareWithoutScaleExponentIsScaled(t *testing.T) {
 	result := collectAggregate(t, map[string]mockAggregator{"released": {0, 10, 0}, "current": {10, 30, 4}})
 	require.Equal(t, tensor.Sum{30 << 4}, result.sum)
+}
+
+func TestQueryOmitsTheShareOfAReleaseWithoutQueries(t *testing.T) {
+	round := &fedfencev1.Round{Query: &fedfencev1.Query{Kind: "statistics/1", ValueCount: 1}}
+	result := collectRound(t, round, map[string]mockAggregator{"released": {0, 15, 0}, "current": {10, 30, 4}})
+	require.Equal(t, tensor.Sum{20 << 4}, result.sum)
+	require.EqualValues(t, 20, result.manifest.GetCardinality())
 }
 
 func TestManifestNeverExceedsTheCohortByMoreThanOnePercent(t *testing.T) {
