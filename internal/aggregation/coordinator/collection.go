@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (
@@ -22,8 +23,10 @@ const (
 	// silentCollectTimeout is the wait for an aggregator that the ledger leader
 	// no longer hears. It may still hold updates, but most likely it is down.
 	silentCollectTimeout = 100 * time.Millisecond
-	// timeoutPerParameter allows for a sum that travels at 40 MB/s.
+	// timeoutPerParameter allows for copying and packing a sum on a busy machine.
 	timeoutPerParameter = 200 * time.Nanosecond
+	// subtractionTimeoutPerParameter allows for an update that is read from disk at 200 MB/s.
+	subtractionTimeoutPerParameter = 10 * time.Nanosecond
 	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
 	maxPassCount = 5
 )
@@ -74,6 +77,8 @@ type collection struct {
 	readyCount int
 	// weightCap is that of every sum in partials, or 0.
 	weightCap uint32
+	// deadline, unless it is zero, ends the calls that still make progress.
+	deadline time.Time
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
@@ -142,10 +147,16 @@ func (c *collection) limitContributors() bool {
 func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
 	calls := make([]CollectCall, len(c.partials))
 	taken := roaring.FastOr(c.uncovered, c.surplus, c.outliers)
+	var remainingTime time.Duration
+	if !c.deadline.IsZero() {
+		remainingTime = c.deadline.Sub(c.environment.ReadClock())
+	}
 	for i, p := range c.partials {
-		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
+		omitted := roaring.And(taken, p.accepted)
+		timeout := c.getTimeout(p, omitted.GetCardinality(), bitmapsOnly)
+		calls[i] = CollectCall{Peer: p.peer, Timeout: timeout, MaxDuration: max(timeout, remainingTime), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
-			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
+			Omitted: consent.MarshalBitmap(omitted), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
 		}}
 		if len(p.summands) > 0 {
 			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()
@@ -179,15 +190,22 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 	return stable || len(calls) == 1, nil
 }
 
-func (c *collection) getTimeout(p partialAggregate, bitmapsOnly bool) time.Duration {
+func (c *collection) getTimeout(p partialAggregate, subtractedCount uint64, bitmapsOnly bool) time.Duration {
 	timeout := collectTimeout
 	if !p.peer.IsReady() && p.response == nil {
 		timeout = silentCollectTimeout
 	}
-	if !bitmapsOnly {
-		timeout += time.Duration(c.study.GetParameterCount()) * timeoutPerParameter
+	if bitmapsOnly {
+		return timeout
 	}
-	return timeout
+	for weight, count := range p.response.GetWeightCounts() {
+		if c.weightCap > 0 && weight > c.weightCap {
+			subtractedCount += uint64(count)
+		}
+	}
+	// A payload has 2 bytes for each value of the sum, which has several for a statistic.
+	valueCount := tensor.NewRoundFormat(c.study).GetPayloadSize() / 2
+	return timeout + time.Duration(valueCount)*(timeoutPerParameter+time.Duration(subtractedCount)*subtractionTimeoutPerParameter)
 }
 
 // countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.

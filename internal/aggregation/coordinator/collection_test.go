@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -67,6 +68,14 @@ func TestQueryOmitsTheShareOfAReleaseWithoutQueries(t *testing.T) {
 	result := collectRound(t, round, map[string]mockAggregator{"released": {0, 15, 0}, "current": {10, 30, 4}})
 	require.Equal(t, tensor.Sum{20 << 4}, result.sum)
 	require.EqualValues(t, 20, result.manifest.GetCardinality())
+}
+
+func TestTimeoutAllowsForTheUpdatesThatAnAggregatorSubtracts(t *testing.T) {
+	c := newCollection(nil, &fedfencev1.Study{ParameterCount: 1_000_000}, view.Presence{})
+	p := partialAggregate{response: &fedfencev1.CollectResponse{WeightCounts: map[uint32]uint32{8: 5000, 9: 200}}}
+	require.Equal(t, 1200*time.Millisecond, c.getTimeout(p, 0, false))
+	c.weightCap = 8
+	require.Equal(t, 4200*time.Millisecond, c.getTimeout(p, 100, false))
 }
 
 func TestManifestNeverExceedsTheCohortByMoreThanOnePercent(t *testing.T) {

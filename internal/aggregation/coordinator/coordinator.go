@@ -29,7 +29,8 @@ import (
 type CollectCall struct {
 	Peer    view.Peer
 	Request *fedfencev1.CollectRequest
-	Timeout time.Duration
+	// Timeout bounds the time without progress, and MaxDuration the whole call.
+	Timeout, MaxDuration time.Duration
 }
 
 // Environment is the coordinator's access to time and to other nodes. Every

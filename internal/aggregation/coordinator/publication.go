@@ -21,6 +21,8 @@ const (
 	// abortDelayMs is how long after its close a round with too few contributors
 	// waits for ready aggregators that did not answer.
 	abortDelayMs = 3_000
+	// publicationReserveMs is the end of the publication window, which is left for publishing the shares that have arrived.
+	publicationReserveMs = 5_000
 	// maxAttemptCount bounds the Publish entries of one step.
 	maxAttemptCount = 8
 	minHoldTimeout  = 50 * time.Millisecond
@@ -70,6 +72,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed, nil)
 	}
+	p.collection.deadline = d.config.Environment.ReadClock().Add(time.Duration(p.getRemainingMs()-publicationReserveMs) * time.Millisecond)
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
 		return localError{fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)}
@@ -110,8 +113,11 @@ func (p *publication) repeatAttempts(ctx context.Context) error {
 	}
 }
 
-func (p *publication) isOverdue() bool {
-	return p.getDelayMs() > max(int64(p.study.GetConfig().GetDurationMs()), minPublicationWindowMs)
+func (p *publication) isOverdue() bool { return p.getRemainingMs() < 0 }
+
+// getRemainingMs returns the time until the publication deadline.
+func (p *publication) getRemainingMs() int64 {
+	return max(int64(p.study.GetConfig().GetDurationMs()), minPublicationWindowMs) - p.getDelayMs()
 }
 
 // getDelayMs returns the time since the round closed.
@@ -126,7 +132,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		return nil, fmt.Errorf("collect: %w", err)
 	}
 	unreachableCount := p.collection.countUnreachable()
-	if 2*unreachableCount > p.collection.readyCount {
+	if 2*unreachableCount > p.collection.readyCount && p.getRemainingMs() > 2*publicationReserveMs {
 		if p.suspendCoordination(); p.HasSuccessor() {
 			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
 		}

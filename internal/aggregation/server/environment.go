@@ -152,8 +152,10 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 				count.Add(1)
 				defer count.Add(-1)
 			}
-			ctx, cancel := context.WithTimeout(ctx, call.Timeout)
+			ctx, cancel := context.WithTimeout(ctx, call.MaxDuration)
 			defer cancel()
+			ctx, stop := node.WithProgressTimeout(ctx, call.Timeout)
+			defer stop()
 			response, err := e.peers.getClient(call.Peer).Collect(ctx, call.Request)
 			if err != nil && call.Peer.IsReady() {
 				e.config.Logger.Warn("aggregator left out of a round", "aggregator", call.Peer.Name,

@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -120,7 +121,7 @@ func (c *peerClients) getClient(peer view.Peer) fedfencev1connect.AggregatorServ
 	}
 	client, ok := c.remote.Load(peer.PeerAddress)
 	if !ok {
-		client, _ = c.remote.LoadOrStore(peer.PeerAddress, fedfencev1connect.NewAggregatorServiceClient(c.httpClient, "https://"+peer.PeerAddress, clientOptions))
+		client, _ = c.remote.LoadOrStore(peer.PeerAddress, fedfencev1connect.NewAggregatorServiceClient(node.ProgressClient{Client: c.httpClient}, "https://"+peer.PeerAddress, clientOptions))
 	}
 	return client.(fedfencev1connect.AggregatorServiceClient)
 }
