@@ -115,6 +115,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	tasks, serving := errgroup.WithContext(serving)
+	tasks.Go(func() error { s.runReplicaList(serving); return nil })
 	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
 	tasks.Go(func() error { s.runLoadWatches(serving, tasks); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
