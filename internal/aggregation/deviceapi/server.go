@@ -20,7 +20,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
 	"github.com/vuong-health-commons/fedfence/internal/node"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -77,7 +76,7 @@ type server struct {
 	Config
 	ctx             context.Context
 	uploadBudget    *admission.Budget
-	ticketUploads   *admission.KeyedLimit[protocol.MAC]
+	mandateUploads  *admission.KeyedLimit[mandateKey]
 	connectionLimit int
 	retryLimiter    *rate.Limiter
 	bufferPool      sync.Pool
@@ -95,9 +94,9 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	config.Retention = cmp.Or(config.Retention, new(retention.Store))
 	s := &server{
 		Config: config, ctx: ctx, connectionLimit: connectionLimit, retryLimiter: newRetryLimiter(),
-		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
-		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
-		bufferPool:    sync.Pool{New: func() any { return newRequestBuffers() }},
+		uploadBudget:   admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
+		mandateUploads: admission.NewKeyedLimit[mandateKey](maxUploadsPerMandate),
+		bufferPool:     sync.Pool{New: func() any { return newRequestBuffers() }},
 	}
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +27,11 @@ import (
 )
 
 const shortTaskRequest = "short"
+
+// hasRoundEnded makes mockHandler refuse the uploads of endingMandate.
+var hasRoundEnded atomic.Bool
+
+const endingMandate = 200
 
 var (
 	task = bytes.Repeat([]byte("model"), 100_000)
@@ -44,6 +50,9 @@ func (mockHandler) CheckIn(_ context.Context, body []byte) (round.Reply, *protoc
 }
 
 func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
+	if header, _ := protocol.ParseUpload(prefix); header.Mandate == endingMandate && hasRoundEnded.Load() {
+		return &protocol.Refusal{Code: protocol.CodeRoundClosed}
+	}
 	if prefix[0] != 'u' {
 		return &protocol.Refusal{Code: protocol.CodeBadTicket}
 	}

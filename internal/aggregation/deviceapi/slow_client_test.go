@@ -10,9 +10,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// formatUpload returns a request that mockHandler's screening accepts, with its own ticket.
+// formatUpload returns a request that mockHandler's screening accepts, with its own ticket and mandate.
 func formatUpload(ticket byte, payloadSize int) string {
-	upload := protocol.Upload{Study: 'u' << 24, Key: append([]byte{1}, make([]byte, 32)...), Ticket: protocol.MAC{ticket}, Payload: make([]byte, payloadSize)}
+	upload := protocol.Upload{Study: 'u' << 24, Key: append([]byte{1}, make([]byte, 32)...), Ticket: protocol.MAC{ticket}, Mandate: uint32(ticket), Payload: make([]byte, payloadSize)}
 	return formatRequest(protocol.UploadPath, string(upload.Append(nil)))
 }
 
@@ -73,4 +73,22 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 	require.Empty(t, code)
 	code, _ = stalled.receiveResponse(t)
 	require.Equal(t, protocol.CodeUnavailable, code)
+}
+
+func TestSlowUploadYieldsItsMemoryOnceItsRoundHasEnded(t *testing.T) {
+	t.Parallel()
+	const unsentSize = 1 << 20
+	hasRoundEnded.Store(false)
+	dial, request := startServer(t), formatUpload(endingMandate, maxUploadSize*3/4)
+	slow, next := dial(t), dial(t)
+	slow.sendText(t, request[:len(request)-unsentSize])
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = slow.Write(make([]byte, 100))
+		}
+	}()
+	hasRoundEnded.Store(true)
+	next.sendText(t, formatRequest(protocol.UploadPath, strings.Repeat("u", maxUploadSize)))
+	code, _ := next.receiveResponse(t)
+	require.Empty(t, code)
 }

@@ -1,6 +1,7 @@
 package deviceapi
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -14,8 +15,8 @@ import (
 const (
 	// budgetTimeout is how long an upload waits for a block before it is refused.
 	budgetTimeout = 10 * time.Second
-	// maxUploadsPerTicket keeps one device from filling the budget. It allows for attempts that a broken link left behind.
-	maxUploadsPerTicket = 4
+	// maxUploadsPerMandate keeps one patient from filling the budget. It allows for attempts that a broken link left behind.
+	maxUploadsPerMandate = 4
 	// maxReceiveWindowSize is what a link of 400 Mbit/s delivers between two polls.
 	maxReceiveWindowSize = 1 << 20
 )
@@ -40,13 +41,36 @@ func (s *session) receiveUpload(buffers *requestBuffers) *protocol.Refusal {
 	return s.Handler.HandleUpload(buffers.body)
 }
 
+// mandateKey includes the round, so that the attempts of an ended round block none of the next.
+type mandateKey struct {
+	study, mandate uint32
+	round          uint64
+}
+
+// uploadHolder also yields the memory of an upload that can no longer be accepted, because its round or its mandate has ended.
+type uploadHolder struct {
+	*session
+	prefix   []byte
+	bodySize int
+}
+
+func (h uploadHolder) EvictIfStalled() bool {
+	if refusal := h.Handler.ScreenUpload(h.prefix, h.bodySize); refusal == nil || refusal.IsRetryable() {
+		return h.conn.EvictIfStalled()
+	}
+	h.conn.EvictConnection()
+	return true
+}
+
 func (s *session) receiveLargeUpload(buffers *requestBuffers) *protocol.Refusal {
 	header, _ := protocol.ParseUpload(buffers.body) // The handler has accepted this header.
-	if !s.ticketUploads.TryAcquire(header.Ticket, 1) {
+	mandate := mandateKey{header.Study, header.Mandate, header.Round}
+	if !s.mandateUploads.TryAcquire(mandate, 1) {
 		return round.RefuseOverload()
 	}
-	defer s.ticketUploads.Release(header.Ticket, 1)
-	reservation := s.uploadBudget.NewReservation(s.conn, int64(buffers.unreadSize))
+	defer s.mandateUploads.Release(mandate, 1)
+	holder := uploadHolder{s, bytes.Clone(buffers.body), len(buffers.body) + buffers.unreadSize}
+	reservation := s.uploadBudget.NewReservation(holder, int64(buffers.unreadSize))
 	defer reservation.Release()
 	// The socket of an upload that waits for the budget must not buffer it instead.
 	if !s.uploadBudget.IsHalfFull() {

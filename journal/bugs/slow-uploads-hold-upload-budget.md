@@ -1,0 +1,9 @@
+# One device's slow uploads stopped another study
+
+- **Status:** fixed
+- **Found by:** An independent tester, a model.
+- **Symptom:** Unfinished uploads of nine ended rounds filled the upload budget.
+- **Cause:** An upload was screened only at its start, and the limit of four counted by ticket.
+- **Fix:** While an upload waits for memory, the holders are screened again, and those with a final refusal are evicted. The limit counts by mandate and round, so more device keys add nothing. Several mandates in studies with large models can still fill the budget while their rounds are open.
+- **Test:** `TestSlowUploadYieldsItsMemoryOnceItsRoundHasEnded`, which fails without the fix.
+- **Cost:** One ticket check per holder and 100 ms while the budget is full.
