@@ -2153,7 +2153,7 @@ type Record struct {
 	StudyId uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// enroll and rotate_key: the generation of the new key.
 	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
-	// grant, publish, review and exclude_mandates: ascending indexes of mandates that stay active but cover no
+	// grant, open_round, publish, review and exclude_mandates: ascending indexes of mandates that stay active but cover no
 	// later round, such as those whose budget is exhausted. It omits those that
 	// Terms.consent_position excludes.
 	Retired []uint32 `protobuf:"varint,9,rep,packed,name=retired,proto3" json:"retired,omitempty"`

@@ -46,7 +46,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_AcquireEpoch:
 		t.updateStudy(kind.AcquireEpoch.StudyId, func(study *fedfencev1.Study) { study.Epoch, study.Coordinator = study.Epoch+1, c.Actor })
 	case *fedfencev1.Command_OpenRound:
-		t.updateStudy(kind.OpenRound.StudyId, t.openRound)
+		t.updateStudy(kind.OpenRound.StudyId, func(study *fedfencev1.Study) { t.openRound(study, record) })
 	case *fedfencev1.Command_Publish:
 		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
 			t.publishVersion(study, kind.Publish, c.manifest)

@@ -117,13 +117,16 @@ func (log naiveLog) isExhausted(patient int, study uint32, terms *fedfencev1.Ter
 // IsRetired reports whether the grant at GrantPosition has at some time had no budget
 // left, or has been passed by terms that would cover it although the previous ones did not.
 func (log naiveLog) isRetired(grantPosition int) bool {
-	o := log[grantPosition-1]
+	o, isDeferred := log[grantPosition-1], false
 	for position := grantPosition; position <= len(log) && !log[:position].endsWithSignatureRequest(o.study); position++ {
 		if last := log[position-1]; last.study != o.study || position > grantPosition && last.manifest == nil && !last.hasDecision(decisionApprove) {
 			continue
 		}
 		terms := log[:position].getTerms(o.study)
-		if log[:position].isExhausted(o.patient, o.study, terms) || o.permitsTerms(terms) && !o.permitsTerms(log[:position-1].getTerms(o.study)) {
+		isExhausted, openPosition := log[:position].isExhausted(o.patient, o.study, terms), log.getOpenPosition(o.study)
+		// An approval does not lower the budget of the round that is still open.
+		isDeferred = isDeferred || isExhausted && grantPosition < openPosition && openPosition < position
+		if isExhausted != isDeferred || o.permitsTerms(terms) && !o.permitsTerms(log[:position-1].getTerms(o.study)) {
 			return true
 		}
 	}

@@ -128,10 +128,23 @@ func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, re
 // next, but have no budget left under them, or did not cover the current terms.
 // Those patients were told that they contribute nothing until they sign again.
 func (r rules) findRetiredByNarrowing(study *fedfencev1.Study, next *fedfencev1.Terms) *roaring.Bitmap {
-	mandates, covering := r.getMandates(study.Id), roaring.New()
-	covering.AddRange(0, uint64(len(mandates.firstIndexes)))
-	covering.AndNot(mandates.active.FindUncovered(covering, consent.NewFutureRound(next), r.TimeMs))
+	mandates, covering := r.getMandates(study.Id), r.findCoveringMandates(study.Id, next)
 	retired := mandates.active.FindUncovered(covering, consent.NewFutureRound(study.Terms), r.TimeMs)
-	retired.Or(mandates.findExhausted(covering, consent.GetPrivacy(next)))
-	return retired
+	exhausted := mandates.findExhausted(covering, consent.GetPrivacy(next))
+	if r.ClusterVersion >= QuotaClusterVersion {
+		// A lower charge must not revive a mandate that awaits its retirement.
+		retired.Or(roaring.AndNot(mandates.findExhausted(covering, consent.GetPrivacy(study.Terms)), exhausted))
+		if study.LastRound.GetState() == roundOpen {
+			return retired // That round keeps its own budget, and openRound retires the exhausted mandates.
+		}
+	}
+	return roaring.Or(retired, exhausted)
+}
+
+// findCoveringMandates returns the mandates that would cover a future round under terms, whatever they have spent.
+func (r rules) findCoveringMandates(studyID uint32, terms *fedfencev1.Terms) *roaring.Bitmap {
+	mandates, covering := r.getMandates(studyID), roaring.New()
+	covering.AddRange(0, uint64(len(mandates.firstIndexes)))
+	covering.AndNot(mandates.active.FindUncovered(covering, consent.NewFutureRound(terms), r.TimeMs))
+	return covering
 }

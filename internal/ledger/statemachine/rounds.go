@@ -85,7 +85,12 @@ func (r rules) checkRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejec
 	return cmp.Or(r.checkEpoch(studyID, epoch), r.checkRoundOpen(studyID, round))
 }
 
-func (t *transaction) openRound(study *fedfencev1.Study) {
+func (t *transaction) openRound(study *fedfencev1.Study, record *fedfencev1.Record) {
+	// Terms that were approved during the last round may have a lower budget. The record that ended
+	// that round cannot list the mandates, because the owner can read the record of a rollback.
+	if last := study.LastRound; t.ClusterVersion >= QuotaClusterVersion && last != nil && last.Terms.Version != study.Terms.Version {
+		t.retireExhausted(study.Id, t.findCoveringMandates(study.Id, study.Terms), record)
+	}
 	study.LastRound = &fedfencev1.Round{
 		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
 		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: cmp.Or(study.PendingQuery, study.InitialQuery),

@@ -365,3 +365,27 @@ func TestRevocationOfAnUnknownStudyStaysRejected(t *testing.T) {
 	s.requireRejected(revocation, reasonNotFound, "sign a new revocation")
 	require.Len(t, s.commitOperation(s.newWrite(t, 1, id, nil, 0)).Ended, 1)
 }
+
+func TestLowerBudgetAppliesFromTheNextRound(t *testing.T) {
+	lower := newTerms(scopes[0], protocol.Privacy{Budget: 12, Charge: 5}, "")
+	for name, newRetirement := range map[string]func(script) operation{
+		"publication": func(s script) operation { return s.newPublication(0) },
+		"next round": func(s script) operation {
+			require.Empty(s.t, s.requireAccepted(s.newAbort(privateStudy)).Retired)
+			return s.newRoundStep(privateStudy)
+		},
+		"lower charge": func(s script) operation {
+			s.requireAccepted(s.newAmendment(privateStudy, encodeTerms(0, newTerms(scopes[0], protocol.Privacy{Budget: 12, Charge: 1}, ""))))
+			return s.newReview(privateStudy, decisionApprove, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireAccepted(s.newPublication(0))
+			s.requireAccepted(s.newRoundStep(privateStudy))
+			s.approveAmendment(lower, false)
+			require.Equal(t, []uint32{0}, s.requireAccepted(newRetirement(s)).Retired)
+			require.Equal(t, listDerivedRows(t, s.ledger), listDerivedRows(t, s.replayRecords(t)))
+		})
+	}
+}
