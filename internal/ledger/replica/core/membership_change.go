@@ -72,10 +72,16 @@ func (c *Core) advanceMembership() {
 
 func (c *Core) isNodeRevoked(name string) bool { return c.config.Ledger.GetState().IsNodeRevoked(name) }
 
-// mayHaveUnappliedRevocation reports whether the log has an unapplied command of the class that revokes credentials and nodes.
-func (c *Core) mayHaveUnappliedRevocation() bool {
+// hasUnappliedRevocation reports whether the log has the revocation of a credential that the ledger does not know yet.
+func (c *Core) hasUnappliedRevocation() bool {
+	revokesCredential := func(data []byte) bool {
+		command := new(v1.Command)
+		return proto.Unmarshal(data, command) == nil && command.GetRevokeCredential() != nil
+	}
 	return slices.ContainsFunc(c.leadership.batching.batches, func(batch proposedBatch) bool {
-		return slices.ContainsFunc(batch.requests, func(request leaderRequest) bool { return getPriority(request.Request) == priorityRound })
+		return slices.ContainsFunc(batch.requests, func(request leaderRequest) bool {
+			return getPriority(request.Request) == priorityRound && slices.ContainsFunc(request.GetProposal().GetCommands(), revokesCredential)
+		})
 	})
 }
 
@@ -83,7 +89,7 @@ func (c *Core) planMembershipChange(request *membershipRequest) membershipPlan {
 	if request.GetCredential() != nil {
 		if rejection := c.config.Ledger.CheckCredential(request.Credential); rejection != nil {
 			return planRefusal("%s", rejection.Message)
-		} else if c.mayHaveUnappliedRevocation() {
+		} else if c.hasUnappliedRevocation() {
 			return membershipPlan{}
 		}
 	}

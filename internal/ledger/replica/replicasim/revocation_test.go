@@ -56,3 +56,23 @@ func TestMembershipChangeDoesNotFollowTheRevocationOfItsCredential(t *testing.T)
 		require.Equal(t, replicas[0], s.FindLeader())
 	})
 }
+
+func TestRoundCommandsDoNotStarveAMembershipChange(t *testing.T) {
+	forEachSeed(t, []int{5}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		for _, replica := range replicas {
+			replica.MinDiskLatency = 100 * time.Millisecond
+		}
+		for delay := time.Duration(0); delay < 10*time.Second; delay += 20 * time.Millisecond {
+			s.ScheduleAction(delay, func() {
+				command := s.newOperatorCommand(&v1.Command{Kind: &v1.Command_OpenRound{OpenRound: &v1.OpenRound{StudyId: 1}}})
+				replicas[0].ProposeCommands([]*v1.Command{command}, func([]*v1.Result) {})
+			})
+		}
+		s.RunFor(time.Second)
+		removal, start := newRemoval(replicas[1].Name), s.GetElapsedTime()
+		removal.Credential = &v1.Credential{SerialNumber: []byte{1}, Holder: "operator/valid", ExpiryMs: 1 << 50}
+		require.Empty(t, s.callReplica(replicas[0], removal).GetRefusal())
+		require.Less(t, s.GetElapsedTime()-start, 5*time.Second)
+	})
+}
