@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"testing"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -122,6 +123,12 @@ var buildExampleBinary = sync.OnceValue(func() string {
 	mustSucceed(exec.Command("go", "build", "-buildvcs=false", "-o", path, "../cmd/fedfence").Output())
 	return path
 })
+
+// TestMain keeps the build, which takes minutes with a cold cache, out of the examples' timeouts.
+func TestMain(m *testing.M) {
+	buildExampleBinary()
+	m.Run()
+}
 
 func startExampleCluster(ctx context.Context) (directory string, stop func()) {
 	directory = mustSucceed(os.MkdirTemp("", "fedfence-example"))

@@ -15,6 +15,8 @@
   2. The test counts the server's accepted sockets, and sends its probe behind the idle connections. It still requires 300 evictions before the stall timeout.
      That count was 101 in 20 of 20 runs, against the documented 100: the pending queue held one connection too many, which is fixed too.
   3. `deviceapi.NewConfig` registers the metrics, before the metrics port opens. Every other metric was already registered by then.
+  4. A full run beside other load showed two more of this kind. The client's `Example` built the binary within its timeout, and now builds it first.
+     A benchmark's rounds starved, so the packages with long simulations now run at a lower priority. No limit, seed or workload changed.
 - **Test:** `TestForkedChildrenHoldNoReservedPort`, `TestFixedAddressIsHandedOverUnlessItHasAListener` (20 runs each), and
   `TestIdleConnectionsOnTheMetricsPortAreBounded` (60 runs under the race detector, 20 at once).
 - **Cost:** none.

@@ -1,0 +1,9 @@
+package replicasim_test
+
+import (
+	"testing"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
+)
+
+func TestMain(m *testing.M) { testprogram.RunAtLowPriority(m) }
