@@ -1,9 +1,0 @@
-package statemachine
-
-import (
-	"testing"
-
-	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
-)
-
-func TestMain(m *testing.M) { testprogram.RunAtLowPriority(m) }
