@@ -59,7 +59,8 @@ type Aggregator struct {
 	macs     *authenticator
 	draining atomic.Bool
 	// drainPosition, if not 0, is the last open position of a round that selects here.
-	drainPosition atomic.Uint64
+	drainPosition          atomic.Uint64
+	missedRotationPosition atomic.Uint64
 
 	scheduleKey  atomic.Pointer[schedule.Key]
 	benchmarkKey schedule.Key

@@ -27,11 +27,11 @@ type authenticator struct {
 
 // macKeys holds pools of *macState. It is immutable.
 type macKeys struct {
-	current *sync.Pool
-	// previous still computes the tickets of the round that each study had at the last rotation. A forged
-	// ticket skips only the selection: its upload needs a covering mandate and the device's signature.
-	previous       *sync.Pool
-	previousRounds map[uint32]uint64
+	current    *sync.Pool
+	currentKey [32]byte
+	// retired is ordered oldest first, and retiredPools has the same order.
+	retired      []RetiredKey
+	retiredPools []*sync.Pool
 }
 
 // macState is a keyed hash with its buffer, pooled because keying costs more than a MAC.
@@ -42,7 +42,7 @@ type macState struct {
 
 func newAuthenticator(key [32]byte, cluster protocol.ClusterID) *authenticator {
 	a := &authenticator{cluster: cluster}
-	a.keys.Store(&macKeys{current: newMACPool(key)})
+	a.setKeys(key, nil)
 	return a
 }
 
@@ -70,14 +70,4 @@ func computePooledMAC(states *sync.Pool, format byte, device protocol.ID, number
 // grants nothing: the view decides on every check-in what the device may do.
 func (a *authenticator) computeToken(device protocol.ID) protocol.MAC {
 	return a.computeMAC(tokenFormat, device)
-}
-
-// computeTicket returns the proof that a device was selected for a round under a mandate.
-func (a *authenticator) computeTicket(device protocol.ID, study uint32, round uint64, mandate uint32) protocol.MAC {
-	keys := a.keys.Load()
-	states := keys.current
-	if previousRound, exists := keys.previousRounds[study]; exists && round == previousRound {
-		states = keys.previous
-	}
-	return computePooledMAC(states, ticketFormat, device, uint64(study), round, uint64(mandate))
 }

@@ -51,7 +51,7 @@ func (a *Aggregator) visitStudy(ctx context.Context, s *session, request *protoc
 	}
 	switch {
 	case outcome.Code == "":
-		outcome.Assignment = a.newAssignment(r, s, request)
+		outcome.Assignment = a.newAssignment(r, s, request, timeMs)
 	case !request.IsDue:
 		return outcome, nil
 	case outcome.Code == protocol.CodeUnavailable:
@@ -108,8 +108,8 @@ func (a *Aggregator) admitDevice(ctx context.Context, r *round, mandate uint32, 
 	return task, ""
 }
 
-func (a *Aggregator) newAssignment(r *round, s *session, request *protocol.StudyCheckIn) *protocol.Assignment {
-	assignment := &protocol.Assignment{Ticket: a.macs.computeTicket(s.device, request.Study, r.info.GetNumber(), request.Mandate)}
+func (a *Aggregator) newAssignment(r *round, s *session, request *protocol.StudyCheckIn, timeMs int64) *protocol.Assignment {
+	assignment := &protocol.Assignment{Ticket: a.macs.computeTicket(s.device, request.Study, r.info.GetNumber(), request.Mandate, timeMs)}
 	if terms := r.info.GetTerms(); !bytes.HasPrefix(terms.GetHash(), request.Terms[:]) {
 		assignment.Terms = terms.GetDocument()
 	}

@@ -51,7 +51,7 @@ func TestSessionServesAllStudiesAndNamesTheLatestGrant(t *testing.T) {
 	reply, codes := f.sendSession(protocol.AlwaysOn, studies...)
 	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: "", 4: protocol.CodeNotCovered, 5: protocol.CodeUnknownStudy}, codes)
 	require.EqualValues(t, 900, reply.GrantPosition, "a grant in a study that the device does not know")
-	require.Equal(t, f.macs.computeTicket(f.keys[0].PublicKey().Fingerprint(), 2, 1, 0), reply.Outcomes[1].Assignment.Ticket)
+	require.Equal(t, f.macs.computeTicket(f.keys[0].PublicKey().Fingerprint(), 2, 1, 0, openTimeMs), reply.Outcomes[1].Assignment.Ticket)
 
 	_, codes = f.sendSession(protocol.AlwaysOn, studies[:2]...)
 	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: ""}, codes, "the reply was lost")

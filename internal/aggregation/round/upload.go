@@ -2,7 +2,6 @@ package round
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
 
@@ -78,7 +77,7 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 	}
 	device := upload.Key.Fingerprint()
 	if !a.hasValidTicket(upload, device) {
-		return nil, newRefusal(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
+		return nil, a.refuseTicket(upload)
 	}
 	study, r := a.getOpenRound(upload.Study)
 	if refusal := checkRoundNumber(study, r, upload.Round); refusal != nil {
@@ -111,11 +110,6 @@ func refuseWrongLength(format tensor.UpdateFormat, payloadSize int) *protocol.Re
 		refusal.Message += fmt.Sprintf(", or %d if it is compact", format.GetCompactPayloadSize())
 	}
 	return refusal
-}
-
-func (a *Aggregator) hasValidTicket(upload *protocol.Upload, device protocol.ID) bool {
-	ticket := a.macs.computeTicket(device, upload.Study, upload.Round, upload.Mandate)
-	return hmac.Equal(ticket[:], upload.Ticket[:])
 }
 
 // checkRoundNumber refuses a valid ticket for any round but the open one.

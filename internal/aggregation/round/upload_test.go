@@ -25,7 +25,7 @@ func (f *fixture) newTicketedUpload(mandate, weight uint32, value int16) *protoc
 	key := f.keys[mandate].PublicKey()
 	upload := &protocol.Upload{
 		Study: 1, Round: 2, ParentModelHash: modelHash, TermsVersion: 1, Mandate: mandate, Weight: weight,
-		Key: key, Ticket: f.macs.computeTicket(key.Fingerprint(), 1, 2, mandate),
+		Key: key, Ticket: f.macs.computeTicket(key.Fingerprint(), 1, 2, mandate, openTimeMs),
 	}
 	for range f.parameterCount {
 		upload.Payload = append(upload.Payload, byte(value), byte(value>>8))

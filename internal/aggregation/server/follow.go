@@ -58,7 +58,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			delay := retryDelay
 			if r.err == nil && r.requestedAt.After(confirmedAt) {
 				confirmedAt = r.requestedAt
-				s.applyTrust(r.response.GetNodeTrust())
+				s.applyTrust(r.response)
 				s.view.ConfirmFreshness(r.response, r.requestedAt, time.Now())
 				s.config.ServerList.ConfirmList(r.response)
 				if r.hasPresence {

@@ -16,8 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
@@ -41,6 +43,18 @@ const (
 	saveDivisor     = 64
 	savedChunkCount = 10_000
 )
+
+// retiredKeysFile keeps the tickets of open rounds valid across a rotation and a restart.
+const retiredKeysFile, retiredKeysFormatVersion = "retired-keys.json", 1
+
+type retiredKeys struct {
+	FormatVersion int                `json:"format_version"`
+	Keys          []round.RetiredKey `json:"keys"`
+}
+
+func (f *stateFiles) saveRetiredKeys(keys []round.RetiredKey) error {
+	return jsonfile.WriteValue(filepath.Join(f.directory, retiredKeysFile), retiredKeys{retiredKeysFormatVersion, keys}, 0o600)
+}
 
 // stateFiles keep appointments and quota across a restart of all aggregators.
 // Losing them costs connections, and the rest of the open rounds' selections.
@@ -89,6 +103,14 @@ func (s *server) restoreFile(name string) error {
 	path := filepath.Join(s.files.directory, name)
 	if name == temporaryFile {
 		return nil
+	}
+	if name == retiredKeysFile {
+		var saved retiredKeys
+		err := jsonfile.ReadValue(path, retiredKeysFormatVersion, &saved)
+		if err == nil {
+			s.aggregator.SetRetiredKeys(saved.Keys)
+		}
+		return err
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -95,4 +96,13 @@ func TestBookingsOfFormat1AreMigrated(t *testing.T) {
 		require.NoError(t, files.saveBookings(7, s.aggregator.GetSchedule(7)))
 		require.NoFileExists(t, path)
 	}
+}
+
+func TestRetiredKeysSurviveARestart(t *testing.T) {
+	config, files := nodetest.NewCluster(t, 1, 1).Aggregators[0], &stateFiles{directory: t.TempDir()}
+	saved := round.RetiredKey{Key: [32]byte{7}, EndTimeMs: 1000}
+	require.NoError(t, files.saveRetiredKeys([]round.RetiredKey{saved}))
+	s := newServer(config, nil, files)
+	s.restoreState()
+	require.Contains(t, s.aggregator.RotateKeys([32]byte{1}, [32]byte{2}, 2000), saved)
 }

@@ -10,10 +10,18 @@ func deriveKeys(secrets *node.Secrets) (macKey, scheduleKey [32]byte) {
 }
 
 // applyTrust must precede ConfirmFreshness, so that an aggregator that missed a rotation admits no device before it adopts it.
-func (s *server) applyTrust(trust *fedfencev1.NodeTrust) {
-	previous := s.config.GetSecrets()
+func (s *server) applyTrust(reply *fedfencev1.HeartbeatResponse) {
+	previous, trust, isFirst := s.config.GetSecrets(), reply.GetNodeTrust(), s.config.GetTrustPosition() == 0
 	s.config.ApplyTrust(trust)
-	if secrets := s.config.GetSecrets(); secrets != previous {
-		s.aggregator.RotateKeys(deriveKeys(secrets))
+	secrets := s.config.GetSecrets()
+	if isFirst && secrets.Generation > 0 || secrets.Generation > previous.Generation+1 {
+		s.aggregator.SetMissedRotation(trust.GetPosition())
+	}
+	if secrets == previous {
+		return
+	}
+	macKey, scheduleKey := deriveKeys(secrets)
+	if err := s.files.saveRetiredKeys(s.aggregator.RotateKeys(macKey, scheduleKey, reply.GetTimeMs())); err != nil {
+		s.config.Logger.Warn("retired ticket keys not saved", "error", err)
 	}
 }
