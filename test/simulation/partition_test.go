@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
 // detectionTime is that in which aggregators notice a broken link, and end the round that it has affected.
@@ -66,4 +69,19 @@ func TestCoordinatorThatCannotStageGivesUpOnlyThatStudy(t *testing.T) {
 	requirePublished(t, e.waitForRoundEnd(e.getRoundNumber()))
 	e.requireUnaffectedRounds()
 	require.True(t, slices.ContainsFunc(p.view.ListStudyIDs(), func(id uint32) bool { return e.getStudy(id).GetCoordinator() == p.name }))
+}
+
+func TestLeaderKeepsTheAddressOfARunningAggregator(t *testing.T) {
+	e := newRunningExchange(t, options{})
+	claimName := func() (listedAddress string) {
+		request := &fedfencev1.HeartbeatRequest{Presence: &fedfencev1.AggregatorPresence{Name: e.processes[0].name, PeerAddress: "other"}}
+		var reply *peerv1.Response
+		e.FindLeader().SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}}, func(response *peerv1.Response) { reply = response })
+		e.waitUntil("the heartbeat is answered", func() bool { return reply != nil })
+		return reply.GetHeartbeat().GetAggregators()[0].GetPeerAddress()
+	}
+	require.Empty(t, claimName())
+	e.processes[0].crashProcess()
+	e.RunFor(2 * time.Second)
+	require.Equal(t, "other", claimName())
 }

@@ -56,7 +56,10 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			})
 		case r := <-results:
 			delay := retryDelay
-			if r.err == nil && r.requestedAt.After(confirmedAt) {
+			if r.err == nil && s.updateDuplicateState(r.response) {
+				// Without a confirmation the view becomes stale, which stops all admission and coordination.
+				delay = view.HeartbeatInterval
+			} else if r.err == nil && r.requestedAt.After(confirmedAt) {
 				confirmedAt = r.requestedAt
 				s.applyTrust(r.response)
 				s.view.ConfirmFreshness(r.response, r.requestedAt, time.Now())

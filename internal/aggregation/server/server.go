@@ -58,6 +58,7 @@ type server struct {
 	files       *stateFiles
 	environment *environment
 	ownership   *ownershipLog
+	duplicate   duplicateState
 }
 
 func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
@@ -116,7 +117,13 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	defer stopServing()
 	tasks, serving := errgroup.WithContext(serving)
 	tasks.Go(func() error { s.runReplicaList(serving); return nil })
-	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
+	tasks.Go(func() error {
+		// A duplicate that learns of it only from a later check may abort one round.
+		_ = s.checkOwnAddress(serving, view.HeartbeatInterval)
+		s.runHeartbeats(serving)
+		return nil
+	})
+	tasks.Go(func() error { s.runAddressChecks(serving); return nil })
 	tasks.Go(func() error { s.runLoadWatches(serving, tasks); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
 	tasks.Go(func() error { s.runBookingSync(serving, tasks); return nil })
@@ -142,6 +149,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 
 // checkReadiness fails while the aggregator refuses all devices or no coordinator knows of it.
 func (s *server) checkReadiness() error {
+	if s.duplicate.isIdle.Load() {
+		return errDuplicate
+	}
 	if _, refusal := s.aggregator.CheckAdmission(); refusal != nil {
 		return refusal
 	}

@@ -16,6 +16,9 @@ import (
 // presenceTimeout is how long the leader lists an aggregator after its last heartbeat.
 const presenceTimeout = time.Minute
 
+// nameTimeout is the silence after which an aggregator's name passes to a process at another address.
+const nameTimeout = time.Second
+
 // reads batches linearizable reads. A read never joins a batch whose quorum
 // round has begun, since that round may predate a write that the read must see.
 type reads struct {
@@ -42,7 +45,9 @@ func (c *Core) queueRead(request leaderRequest) {
 	r := &c.leadership.reads
 	r.waiting = append(r.waiting, request)
 	presence := request.GetHeartbeat().GetPresence()
-	if presence == nil {
+	if presence == nil || slices.ContainsFunc(r.aggregators, func(other aggregatorPresence) bool {
+		return other.presence.Name == presence.Name && other.presence.PeerAddress != presence.PeerAddress && c.now-other.seenAt < nameTimeout
+	}) {
 		return
 	}
 	r.aggregators = slices.DeleteFunc(r.aggregators, func(other aggregatorPresence) bool { return other.presence.Name == presence.Name })
