@@ -4,6 +4,6 @@
 - **Found by:** the independent tester of the researcher's tools, a model.
 - **Symptom:** the means of `sys` and `dia` were both 111, for 141 and 81.
 - **Cause:** only an identical header was recognized. Any other was dropped as an ineligible row, before a cell was validated.
-- **Fix:** a row with several of the header's names, one of them moved, is an error for every reader. A criterion does not drop a row without numbers in which no feature has a valid value, which covers a header with other names. A cell such as `55 y` or `>89` under an ordering is an error, in Go and Python.
+- **Fix:** a criterion drops no row that may be a header: see [criteria-hide-renamed-header](criteria-hide-renamed-header.md), which replaced the first attempt. A cell such as `55 y` or `>89` under an ordering is an error, in Go and Python.
 - **Test:** `TestNoValueOfAnUnsignedColumnIsLoaded`, a property over 3,000 generated and malformed tables, and `TestCriterionDropsNoHeaderAndNoNumberWithAUnit`.
 - **Cost:** none.

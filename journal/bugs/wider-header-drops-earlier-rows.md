@@ -4,6 +4,6 @@
 - **Found by:** the independent tester of the researcher's tools, a model.
 - **Symptom:** 10 of 100 records were read.
 - **Cause:** `findHeader` preferred the wider of two headers.
-- **Fix:** an earlier row that shares two names with the chosen header, and has a row of its own, is the header. The later one is then refused with its line. A first export of a single column is still taken as a title.
+- **Fix:** an earlier row that shares two names with the chosen header, and has a row of its own, is the header. The later one is then refused with its line. See also [wider-header-drops-invitations](wider-header-drops-invitations.md).
 - **Test:** `TestErrorsNameLineAndCause`.
 - **Cost:** none.

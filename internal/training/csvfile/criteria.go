@@ -2,7 +2,9 @@ package csvfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
@@ -11,14 +13,15 @@ import (
 
 // Filter holds criteria, and their columns in one table.
 type Filter struct {
-	table    *Table
-	criteria []protocol.Criterion
-	indexes  []int
+	table       *Table
+	criteria    []protocol.Criterion
+	indexes     []int
+	headerNames nameSet
 }
 
 // NewFilter finds the column of each criterion.
 func (t *Table) NewFilter(criteria []protocol.Criterion) (*Filter, error) {
-	filter := &Filter{table: t, criteria: criteria}
+	filter := &Filter{table: t, criteria: criteria, headerNames: newNameSet(t.header)}
 	for _, criterion := range criteria {
 		found, err := t.FindColumns([]string{criterion.Column})
 		if err != nil {
@@ -44,22 +47,41 @@ type Reading struct {
 	DecimalSeparator string
 	// MissingCodes are by column index. A missing value meets no criterion.
 	MissingCodes map[int]MissingCodes
-	// IsHeader, unless nil, recognizes a header with other names among the rows that a criterion excludes.
-	IsHeader func(Row) bool
+	// OtherMissingValues apply to the columns that MissingCodes lacks.
+	OtherMissingValues []string
+	// CheckCells, unless nil, reports whether some, and whether all, of the cells that the model reads could be names instead of values.
+	CheckCells func(Row) (hasInvalidCell, hasOnlyText bool)
 }
 
 // SelectRows returns the table of the rows that meet all criteria. It may have none.
 func (f *Filter) SelectRows(reading Reading) *Table {
-	selected := *f.table
+	selected, codes := *f.table, map[int]MissingCodes{}
+	for i, index := range f.indexes {
+		codes[index] = NewMissingCodes(reading.OtherMissingValues, f.criteria[i].IsOrdering())
+	}
+	maps.Copy(codes, reading.MissingCodes)
+	reading.MissingCodes = codes
 	selected.selectRow = func(row Row) (bool, error) {
 		isSelected, err := f.matchesRow(row, reading)
-		if !isSelected && reading.IsHeader != nil && len(row.cells) >= f.table.countRequiredCells() && reading.IsHeader(row) &&
-			!slices.ContainsFunc(row.cells, cells.IsNumber) {
-			return false, errOtherHeader
+		if !isSelected && f.isOtherHeader(row, reading) {
+			return false, errors.New("row is another header: give concatenated files the same columns in the same order")
 		}
 		return isSelected, err
 	}
 	return &selected
+}
+
+// isOtherHeader takes a row that a criterion excludes, and that therefore gets no other validation.
+// If it is a header, the later rows may have an unsigned column in the position of a signed one.
+func (f *Filter) isOtherHeader(row Row, reading Reading) bool {
+	names := f.headerNames
+	hasCriterionName := slices.ContainsFunc(f.indexes, func(index int) bool { return index < len(row.cells) && names[CollapseName(row.cells[index])] })
+	var hasInvalidCell, hasOnlyText bool
+	if reading.CheckCells != nil {
+		hasInvalidCell, hasOnlyText = reading.CheckCells(f.table.padRow(row))
+	}
+	// A data row may have a column's name as a value, such as "stroke", but then in a valid cell or an unread one.
+	return hasInvalidCell && (hasCriterionName || names.countMatches(row.cells) > 1) || hasOnlyText && !slices.ContainsFunc(row.cells, cells.IsNumber)
 }
 
 // matchesRow returns no error for a row that one criterion excludes. It may have any other cells, or lack them.

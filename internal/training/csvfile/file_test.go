@@ -32,6 +32,9 @@ func readCells(t *testing.T, content string) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(table.Names) < 2 {
+		return nil, table.ForEachRow(func(Row) error { return nil })
+	}
 	rows := [][]string{table.Names[:2]}
 	err = table.ForEachRow(func(row Row) error {
 		first, firstErr := row.ReadCell(0)
@@ -79,6 +82,8 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 		"trailing separator": "age,label,\n41,é,\n,b,\n",
 		"header's separator": "age,label,\n41,é\n,b\n",
 		"unread address":     "age,label,address\n41,é,\"1 Le Loi\nHue, ward 2, VN\"\n,b,\n",
+		"title with names":   "Measures,age,label\nExported today,,\nage,label,a,b\n41,é,,\n,b,,\n",
+		"unnamed notes":      "age,label,\n41,é,note\n,b,\n",
 		"grouped header":     "age,label\nage,label,notes\n41,é,\n,b,\n",
 	} {
 		rows, err := readCells(t, content)
@@ -97,19 +102,22 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"age,label\n41,\"a\n":                   "line 2",
 		"age,label,x\n1,a,\"\n2,b,\"\n3,c,\"\n": "line 2: a quote begins a cell of several lines",
 		"age,label,x\n1,a,\"\nb\"\n3,c,\"\n":    "line 4: a quote is not closed",
-		"1,2\n3,age\n4,5\n":                     "line 1: no header names the column",
-		"id,age\n1,41\nTotal:,41\n":             "line 3: the row begins with \"Total:\"",
-		"age,label,x\n1,a,\n2,5,b,\n":           "line 3: row has 4 cells, but line 1 has 3",
-		"age,label,\n1,a\n2,5,b\n":              "line 3: row has 3 cells, but line 2 has 2",
-		"age,label\n1,a\nlabel,age\nb,2\n":      "line 3: row is another header",
-		"age,label\n1,a\nage,label,x\n2,b,c\n":  "line 3: row has 3 cells",
-		"age,label\n1,a\nage;label\n2;b\n":      "line 3: row has 1 cells",
-		"age,label,x\n1,a,\"\n2,b,\"\n":         "line 2: a quote begins a cell of several lines",
-		"age,x,y\n1,\"a,1\n2,b,1\n3,2\",1\n":    "line 2: a quote begins a cell of several lines",
-		compressText(t, cleanText)[0:20]:        "unexpected EOF",
+		",day,age,a,b,c\n0,Mon,80,1,5,x\n1,Tue,90,3,5,x\n2,Total,170,2,5,x\n": "line 4: the row begins with \"Total\"",
+		"1,2\n3,age\n4,5\n":                          "line 1: no header names the column",
+		"id,age\n1,41\nTotal:,41\n":                  "line 3: the row begins with \"Total:\"",
+		"age,label,x\n1,a,\n2,5,b,\n":                "line 3: row has 4 cells, but line 1 has 3",
+		"age,label,\n1,a\n2,5,b\n":                   "line 3: row has 3 cells, but line 2 has 2",
+		"age,label,\n1,5,a\n2,5,b\n":                 "line 2: every row has a value in the last column, which has no name",
+		"age\n41\nage,label\n42,b\n":                 "line 3: row has 2 cells",
+		"age,label,x\n1,a,\"dizzy, tired\n2,b,2\"\n": "line 2: a quote begins a cell of several lines",
+		"age,label\n1,a\nage,label,x\n2,b,c\n":       "line 3: row has 3 cells",
+		"age,label\n1,a\nage;label\n2;b\n":           "line 3: row has 1 cells",
+		"age,label,x\n1,a,\"\n2,b,\"\n":              "line 2: a quote begins a cell of several lines",
+		"age,x,y\n1,\"a,1\n2,b,1\n3,2\",1\n":         "line 2: a quote begins a cell of several lines",
+		compressText(t, cleanText)[0:20]:             "unexpected EOF",
 	} {
 		_, err := readCells(t, content)
-		require.ErrorContains(t, err, message)
+		require.ErrorContains(t, err, message, content)
 	}
 }
 
@@ -123,6 +131,10 @@ func TestRowOfTotalsIsRefusedAndAValueIsNot(t *testing.T) {
 		"Lan,80\nTotal,80\n":                           true,
 		"Total,60\nPartial,70\nTotal,60\n":             false,
 		"Total,60\n":                                   false,
+		"Subtotal,70\nDistal,72\n":                     false,
+		"Total,70\n,72\n":                              false,
+		"Vu,101\nSum,102\n":                            false,
+		"Mon,80\nTotal (1 day),80\nTue,1\n":            true,
 		"Vu,Lan\nSum,Mei\n":                            false,
 	} {
 		for _, indent := range []string{"", ","} {

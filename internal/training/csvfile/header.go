@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
 )
@@ -58,25 +59,28 @@ func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount i
 	}
 	bestNames := newNameSet(best.header)
 	for _, candidate := range candidates {
-		if body := candidate.body; candidate.firstLine < best.firstLine && bestNames.countMatches(candidate.header) > 1 {
-			if next, _ := body.scanRow(); next.Line < best.firstLine && len(next.cells) >= countCells(candidate.header) {
-				best = candidate
-			}
+		// A row of one cell does not show its separator.
+		if (len(candidate.header) > 1 || candidate.body.separator == best.body.separator) && candidate.hasRowBefore(best.firstLine, bestNames, expected) {
+			best = candidate
 		}
 	}
 	return best, bestMatchCount
 }
 
-// isReorderedHeader reports whether row has several of the header's names, not all in their own columns, and no other number.
-// A data row may have a column's name as its value, such as "stroke".
-func (t *Table) isReorderedHeader(row Row, names nameSet) bool {
-	hasMovedName := false
-	for i, cell := range row.cells {
-		if name := CollapseName(cell); names[name] {
-			hasMovedName = hasMovedName || i >= len(t.header) || CollapseName(t.header[i]) != name
-		} else if cells.IsNumber(cell) {
-			return false
+// hasRowBefore reports whether a data row follows t's header before line. That needs a value under one of
+// several sharedNames, or one word with a digit or an @, such as a number or an identifier, under an expected name.
+func (t *Table) hasRowBefore(line int, sharedNames, expected nameSet) bool {
+	body := t.body
+	next, _ := body.scanRow()
+	if t.firstLine >= line || next.Line >= line {
+		return false
+	}
+	sharesNames := sharedNames.countMatches(t.header) > 1
+	for i, cell := range next.cells[:min(len(next.cells), len(t.header))] {
+		name, isToken := CollapseName(t.header[i]), !strings.Contains(cell, " ") && (hasDigit(cell) || strings.Contains(cell, "@"))
+		if sharesNames && sharedNames[name] && cell != "" || expected[name] && isToken && len(next.cells) == len(t.header) && !strings.ContainsAny(cell, separators) {
+			return true
 		}
 	}
-	return hasMovedName && names.countMatches(row.cells) > 1
+	return false
 }

@@ -43,13 +43,14 @@ func enclosesRow(row Row, separator byte) bool {
 	firstLine, laterLines, _ := strings.Cut(row.multilineText, "\n")
 	first := splitLine(firstLine)
 	var digitIndexes []int
-	for i, cell := range first {
+	for i, cell := range first[:min(len(first), len(row.cells))] {
 		if hasDigit(cell) && !strings.HasPrefix(cell, `"`) {
 			digitIndexes = append(digitIndexes, i)
 		}
 	}
-	return len(first) == len(row.cells) && slices.ContainsFunc(strings.Split(laterLines, "\n"), func(line string) bool {
+	return len(first) >= len(row.cells) && slices.ContainsFunc(strings.Split(laterLines, "\n"), func(line string) bool {
 		later := splitLine(line)
-		return len(later) == len(first) && (digitIndexes == nil || slices.ContainsFunc(digitIndexes, func(i int) bool { return hasDigit(later[i]) }))
+		return len(later) == len(row.cells) && digitIndexes == nil ||
+			len(later) >= len(row.cells) && slices.ContainsFunc(digitIndexes, func(i int) bool { return hasDigit(later[i]) })
 	})
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 )
 
-var errOtherHeader = errors.New("row is another header: give concatenated files the same columns in the same order")
-
 // Table is the header and the data rows of a File.
 type Table struct {
 	// Names has one name for each cell of a row. A column without a name has "".
@@ -59,11 +57,9 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 func (t *Table) ForEachRow(handle func(Row) error) error {
 	var quotes quoteCheck
 	var firstComplete Row
-	headerNames, hasRow, totalLabelIndex := newNameSet(t.header), false, -1
+	hasRow, totalLabelIndex, fillsUnnamedEnd := false, -1, t.countRequiredCells() < len(t.Names)
 	handleRow := func(row Row) error {
-		if t.isReorderedHeader(row, headerNames) {
-			return errOtherHeader
-		}
+		fillsUnnamedEnd = fillsUnnamedEnd && countCells(row.cells) == len(t.Names)
 		if err := cmp.Or(t.checkWidth(row, &firstComplete), quotes.addRow(row, t.body.separator)); err != nil {
 			return err
 		}
@@ -71,7 +67,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	}
 	for row := range t.scanDataRows {
 		if hasRow = true; totalLabelIndex < 0 {
-			totalLabelIndex, _ = findTotalLabel(row)
+			totalLabelIndex, _ = t.findTotalLabel(row)
 		}
 		if err := handleRow(row); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
@@ -80,6 +76,8 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	switch {
 	case !hasRow:
 		return errors.New("file has a header and no data rows")
+	case fillsUnnamedEnd:
+		return fmt.Errorf("line %d: every row has a value in the last column, which has no name: name it, or put cells that contain %q in quotes", firstComplete.Line, t.body.separator)
 	case totalLabelIndex >= 0:
 		return cmp.Or(t.checkTotals(totalLabelIndex), quotes.checkRows())
 	}
@@ -134,8 +132,12 @@ func (t *Table) handleSelectedRow(row Row, handle func(Row) error) error {
 	if minWidth := t.countRequiredCells(); len(row.cells) < minWidth {
 		return fmt.Errorf("row has %d cells, but line %d has %d (separator %q)", len(row.cells), t.firstLine, minWidth, t.body.separator)
 	}
+	return handle(t.padRow(row))
+}
+
+func (t *Table) padRow(row Row) Row {
 	row.cells = append(row.cells, make([]string, max(0, len(t.Names)-len(row.cells)))...)
-	return handle(row)
+	return row
 }
 
 // SelectCompleteRows returns the table without the rows that lack cells.

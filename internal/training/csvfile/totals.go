@@ -13,51 +13,60 @@ import (
 
 // totalLabels maps each label of a row of totals to whether it can also be a value, as in "Total" knee replacement or the surname Sum.
 var totalLabels = map[string]bool{
-	"total": true, "sum": true, "tổng": true, "cộng": true,
-	"totals": false, "subtotal": false, "grand total": false, "tổng cộng": false, "tổng số": false,
+	"total": true, "subtotal": true, "sum": true, "tổng": true, "cộng": true,
+	"totals": false, "grand total": false, "tổng cộng": false, "tổng số": false,
 }
 
-// findTotalLabel returns the index of the row's first non-empty cell if that is one of totalLabels, or else -1.
-func findTotalLabel(row Row) (index int, canBeValue bool) {
+// findTotalLabel returns the index of the row's first non-empty cell if that begins with one of totalLabels, or else -1.
+// It skips a row number in a first column without a name.
+func (t *Table) findTotalLabel(row Row) (index int, canBeValue bool) {
 	index = slices.IndexFunc(row.cells, func(cell string) bool { return cell != "" })
-	label, hasColon := strings.CutSuffix(strings.ToLower(row.cells[index]), ":")
+	if len(t.header) > 0 && t.header[0] == "" && len(row.cells) > 1 && cells.IsNumber(row.cells[0]) {
+		index = 1
+	}
+	label := strings.ToLower(row.cells[index])
+	end := strings.IndexAny(label, ":(")
+	if end >= 0 {
+		label = strings.TrimSpace(label[:end])
+	}
 	canBeValue, isLabel := totalLabels[label]
 	if !isLabel {
 		return -1, false
 	}
-	return index, canBeValue && !hasColon
+	return index, canBeValue && (end < 0 || !strings.Contains(row.cells[index], ":") && !hasDigit(row.cells[index]))
 }
 
 // checkTotals refuses a table with a row of totals. labelIndex is the column of the first of totalLabels.
 func (t *Table) checkTotals(labelIndex int) error {
-	var labeled []Row
-	var last Row
+	var first, last Row
 	var sinceLabel, all columnSums
-	hasOtherWord := false
+	hasOtherWord, hasOtherDigit := false, false
 	for row := range t.scanDataRows {
 		last = row
-		index, canBeValue := findTotalLabel(row)
+		index, canBeValue := t.findTotalLabel(row)
 		if index < 0 {
-			hasOtherWord = hasOtherWord || labelIndex < len(row.cells) && row.cells[labelIndex] != "" && !hasDigit(row.cells[labelIndex])
+			other := t.padRow(row).cells[labelIndex]
+			hasOtherWord, hasOtherDigit = hasOtherWord || other != "" && !hasDigit(other), hasOtherDigit || hasDigit(other)
 			sinceLabel.addRow(row)
 			all.addRow(row)
 			continue
 		}
 		if !canBeValue || sinceLabel.matchesRow(row) {
-			return newTotalsError(row)
+			return t.newTotalsError(row)
 		}
-		labeled, sinceLabel = append(labeled, row), columnSums{}
+		if sinceLabel = (columnSums{}); first.cells == nil {
+			first = row
+		}
 	}
-	first := labeled[0]
-	isOnlyInLastRow := first.Line == last.Line && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
-	if all.rowCount > 0 && (!hasOtherWord || isOnlyInLastRow || all.matchesRow(first)) {
-		return newTotalsError(first)
+	isOnlyInLastRow := first.Line == last.Line && strings.EqualFold(first.cells[labelIndex], "total") && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
+	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || all.matchesRow(first) {
+		return t.newTotalsError(first)
 	}
 	return nil
 }
 
-func newTotalsError(row Row) error {
-	index, _ := findTotalLabel(row)
+func (t *Table) newTotalsError(row Row) error {
+	index, _ := t.findTotalLabel(row)
 	return fmt.Errorf("line %d: the row begins with %q: remove the row of totals, or if that is a value, put another column first", row.Line, row.cells[index])
 }
 
@@ -93,19 +102,20 @@ func (s *columnSums) addRow(row Row) {
 	}
 }
 
-// matchesRow reports whether most of the row's numbers other than 0 are the sums of several rows. A sum of 1 proves nothing.
+// matchesRow reports whether one large number of the row, or most of those other than 0, are the sums of several rows. A sum of 1 proves nothing.
 func (s *columnSums) matchesRow(row Row) bool {
+	const minLargeSum = 100
 	return s.rowCount > 1 && slices.ContainsFunc(decimalSeparators, func(separator string) bool {
-		balance, hasLargeSum := 0, false
+		balance, largestSum := 0, 0.0
 		for i, cell := range row.cells {
 			switch value, _ := cells.ParseNumber(cell, separator); {
 			case value == 0:
 			case math.Abs(value-s.sums[sumKey{i, separator}]) < 1e-6*math.Abs(value):
-				balance, hasLargeSum = balance+1, hasLargeSum || value != 1
+				balance, largestSum = balance+1, max(largestSum, math.Abs(value))
 			default:
 				balance--
 			}
 		}
-		return balance > 0 && hasLargeSum
+		return balance > 0 && largestSum > 1 || largestSum >= minLargeSum
 	})
 }

@@ -79,7 +79,8 @@ func compareModels(actualFile, expectedFile []byte) (learningRate float64, err e
 			learningRate, err = strconv.ParseFloat(fmt.Sprint(actualSpec.LearningRate), 64)
 		}
 		actualSpec.Version, actualSpec.LearningRate = expectedSpec.Version, expectedSpec.LearningRate
-		// These only describe the sample, and earlier releases did not store them.
+		// Earlier releases did not store these.
+		actualSpec.CommonMissingValues = expectedSpec.CommonMissingValues
 		actualSpec.LabelMagnitude, actualSpec.ExactColumns = expectedSpec.LabelMagnitude, expectedSpec.ExactColumns
 		ignoreRounding(&actualSpec.Label, expectedSpec.Label)
 		for i := range min(len(actualSpec.Features), len(expectedSpec.Features)) {

@@ -83,15 +83,16 @@ func (r *columnReader) readsNumbers() bool {
 	return len(r.categories) == 0 || r.threshold != nil && r.threshold.IsOrdering()
 }
 
-// isHeader reports whether row has text that is no value of its column for every feature, and a label that is not missing.
-func isHeader(row csvfile.Row, readers []columnReader, decimalSeparator string) bool {
+// checkCells implements csvfile.Reading.CheckCells. A label that is compared with a text accepts any other, so it only must not be missing.
+func checkCells(row csvfile.Row, readers []columnReader, decimalSeparator string) (hasInvalidCell, hasOnlyText bool) {
+	hasOnlyText = true
 	for i, reader := range readers {
 		cell, _ := row.ReadCell(reader.cellIndex) // An unreadable cell counts as missing.
-		if _, err := reader.parseCell(cell, decimalSeparator); reader.isMissing(cell, decimalSeparator) || err == nil && i < len(readers)-1 {
-			return false
-		}
+		_, err := reader.parseCell(cell, decimalSeparator)
+		hasInvalidCell = hasInvalidCell || err != nil
+		hasOnlyText = hasOnlyText && !reader.isMissing(cell, decimalSeparator) && (err != nil || i == len(readers)-1)
 	}
-	return true
+	return hasInvalidCell, hasOnlyText
 }
 
 // forEachCell calls handle with the cell of each reader, row by row. columnIndex is an index of readers.

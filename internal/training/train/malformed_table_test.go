@@ -81,6 +81,14 @@ func TestCriterionDropsNoHeaderAndNoNumberWithAUnit(t *testing.T) {
 		_, err := loadColumn(t, definition, "age,x,y\n50,1,1\n"+row+"\n50,2,1\n", "x", "age >= 40")
 		require.ErrorContains(t, err, "line 3: ", row)
 	}
+	for _, criterion := range []string{"age >= 40", "age = 50"} {
+		for _, row := range []string{"age,hiv,y,2024", "age,hiv,y", "age,hiv,,", "age,2025,y,z"} {
+			_, err := loadColumn(t, definition, "age,x,y,2024\n50,1,1,1\n"+row+"\n50,2,1,1\n", "x", criterion)
+			require.ErrorContains(t, err, "line 3: row is another header", "%s: %s", criterion, row)
+		}
+	}
+	_, err := loadColumn(t, definition, "x,y,first,second\n1,1,none,none\nNA,NA,y,x\n", "x")
+	require.NoError(t, err)
 	values, err := loadColumn(t, definition, "age,x,y\n50,1,1\nrefused,NA,NA\n30,broken,1\n", "x", "age >= 40")
 	require.NoError(t, err)
 	require.Equal(t, []string{"1"}, values)
@@ -148,4 +156,11 @@ func TestManyOrPaddedIdentifiersAreNoFeature(t *testing.T) {
 		_, err := buildSampleSpec(t, "chart,y\n"+text.String(), "")
 		require.ErrorContains(t, err, "may be an identifier", format)
 	}
+}
+
+func TestCodeOfAllColumnsMeetsNoCriterionOnAnUnreadColumn(t *testing.T) {
+	definition := Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {0, 9}}, MissingValues: MissingValues{"*": {"-999"}}}
+	values, err := loadColumn(t, definition, "age,x,y\n10,1,1\n-999.0,2,1\n", "x", "age < 18")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1"}, values)
 }

@@ -112,6 +112,7 @@ func (d Definition) resolveDeclarations(spec *Spec, source *csvfile.Table) (err 
 	if spec.MissingValues, err = resolveValues("missing_values", d.MissingValues, source, spec.listColumns()); err != nil {
 		return err
 	}
+	spec.CommonMissingValues = normalizeClasses(d.MissingValues["*"])
 	if spec.Categories, err = resolveValues("categories", d.Categories, source, spec.Features); err != nil {
 		return err
 	}

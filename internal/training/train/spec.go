@@ -68,6 +68,8 @@ type Spec struct {
 	Ranges map[string]query.Range `json:"ranges,omitempty"`
 	// MissingValues are each column's codes for a missing value, besides those of cells.IsMissing.
 	MissingValues map[string][]string `json:"missing_values,omitempty"`
+	// CommonMissingValues are the codes of all columns, which also apply to one that only a criterion reads.
+	CommonMissingValues []string `json:"common_missing_values,omitempty"`
 	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
 	DecimalSeparator string `json:"decimal_separator,omitempty"`
 }

@@ -102,7 +102,8 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 	}
 	reading := csvfile.Reading{
 		DecimalSeparator: decimalSeparator, MissingCodes: map[int]csvfile.MissingCodes{},
-		IsHeader: func(row csvfile.Row) bool { return isHeader(row, readers, decimalSeparator) },
+		OtherMissingValues: s.CommonMissingValues,
+		CheckCells:         func(row csvfile.Row) (bool, bool) { return checkCells(row, readers, decimalSeparator) },
 	}
 	for _, reader := range readers {
 		reading.MissingCodes[reader.cellIndex] = reader.missingCodes
