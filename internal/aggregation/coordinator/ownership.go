@@ -11,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -23,10 +24,17 @@ const (
 	declinedRoundCount, minDeclineTime = 4, time.Minute
 )
 
+// hasEarlierRelease reports whether coordinators must be chosen as earlier releases do: by the study's ID modulo the number
+// of aggregators that do not decline coordination. Two aggregators that chose each other would leave a study without any.
+func hasEarlierRelease(presence view.Presence) bool {
+	return slices.ContainsFunc(presence.ListReady(), view.Peer.RunsEarlierRelease)
+}
+
 // listCandidates returns the sorted names of the ready aggregators that can best coordinate a study: those that decline
 // least, and among them those that reach the most others. Training with some of the updates is better than none.
 func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 	ready, lowestPenalty := presence.ListReady(), math.MaxInt
+	isMixed := hasEarlierRelease(presence)
 	for _, peer := range ready {
 		penalty := 0
 		for _, other := range ready {
@@ -36,6 +44,9 @@ func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 		}
 		if slices.Contains(peer.DeclinedStudyIDs, studyID) {
 			penalty += len(ready)
+		}
+		if isMixed {
+			penalty = 0
 		}
 		if peer.DeclinesCoordination {
 			penalty += 2 * len(ready)
@@ -51,7 +62,10 @@ func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 }
 
 // chooseCoordinator uses rendezvous hashing, so a candidate that leaves or returns moves only its own studies.
-func chooseCoordinator(studyID uint32, candidates []string) string {
+func chooseCoordinator(presence view.Presence, studyID uint32, candidates []string) string {
+	if hasEarlierRelease(presence) {
+		return candidates[int(studyID)%len(candidates)]
+	}
 	computeScore := func(name string) []byte {
 		return new(sha256.Sum256(binary.BigEndian.AppendUint32([]byte(name), studyID)))[:]
 	}
@@ -69,7 +83,7 @@ func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
 	isVacant := (isKnown || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
 	// An aggregator that chooses differently, as one of an earlier release does, must not keep a round from opening.
 	mayMove := !roundIsOpen && d.acquiredRound <= study.GetLastRound().GetNumber()
-	return (isVacant || mayMove) && len(candidates) > 0 && chooseCoordinator(study.GetId(), candidates) == d.config.Name
+	return (isVacant || mayMove) && len(candidates) > 0 && chooseCoordinator(presence, study.GetId(), candidates) == d.config.Name
 }
 
 // suspendCoordination declines coordination for resignationTime.
@@ -115,7 +129,7 @@ func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
 	return &fedfencev1.AggregatorPresence{
-		Name: c.config.Name, DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
+		Name: c.config.Name, Encodings: uint32(protocol.AllEncodings), DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
 		UnreachablePeers: c.listUnreachablePeersLocked(), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
 	}
 }

@@ -16,7 +16,7 @@ import (
 func findAcquiringDriver(t *testing.T, study *fedfencev1.Study, readyNames []string) *Driver {
 	v, heartbeat := view.New(), &fedfencev1.HeartbeatResponse{LeaderTenureMs: 5000}
 	for _, name := range readyNames {
-		heartbeat.Aggregators = append(heartbeat.Aggregators, &fedfencev1.AggregatorPresence{Name: name})
+		heartbeat.Aggregators = append(heartbeat.Aggregators, &fedfencev1.AggregatorPresence{Name: name, Encodings: 1})
 	}
 	v.ConfirmFreshness(heartbeat, time.Now(), time.Now())
 	var drivers []*Driver
@@ -54,4 +54,15 @@ func TestStudyIsTakenFromAReadyCoordinatorOncePerRound(t *testing.T) {
 	require.False(t, driver.shouldAcquire(study, false))
 	study.LastRound.Number++
 	require.True(t, driver.shouldAcquire(study, false))
+}
+
+func TestAggregatorsOfMixedReleasesAgreeOnEachCoordinator(t *testing.T) {
+	v := view.New()
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{LeaderTenureMs: 5000, Aggregators: []*fedfencev1.AggregatorPresence{
+		{Name: "current", Encodings: 1, DeclinedStudyIds: []uint32{2}}, {Name: "draining", DeclinesCoordination: true}, {Name: "released"},
+	}}, time.Now(), time.Now())
+	for id := range uint32(20) {
+		// Earlier releases choose candidates[id % len(candidates)], so "released" acquires exactly the odd IDs.
+		require.Equal(t, id%2 == 0, New(Config{Name: "current", View: v}).NewDriver(id).shouldAcquire(&fedfencev1.Study{Id: id}, false), id)
+	}
 }

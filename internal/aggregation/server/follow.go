@@ -11,7 +11,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -85,7 +84,7 @@ func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
 	if _, fresh := s.view.GetTime(time.Now()); fresh {
 		request.Presence = s.coordinator.NewPresence()
 		request.Presence.PeerAddress, request.Presence.DeviceAddress = s.config.PeerAddress, s.config.Address
-		request.Presence.Encodings, request.Presence.SecretGeneration = uint32(protocol.AllEncodings), s.config.GetSecrets().Generation
+		request.Presence.SecretGeneration = s.config.GetSecrets().Generation
 		request.Presence.CertificateSerialNumber = s.config.GetCredential().Leaf.SerialNumber.Bytes()
 		request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
 	}

@@ -38,6 +38,9 @@ type Peer struct {
 // IsReady reports whether the ledger leader heard from the aggregator recently.
 func (p Peer) IsReady() bool { return p.silence < readyTimeout }
 
+// RunsEarlierRelease reports whether the aggregator is from before cluster version 3, whose release added encodings.
+func (p Peer) RunsEarlierRelease() bool { return p.encodings == 0 }
+
 // IsCutOffFrom reports whether two ready aggregators cannot call each other in both directions, as a round needs for quota and collection.
 func (p Peer) IsCutOffFrom(other Peer) bool {
 	return p.IsReady() && other.IsReady() && (slices.Contains(p.unreachableNames, other.Name) || slices.Contains(other.unreachableNames, p.Name))
@@ -78,7 +81,7 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 
 func (p Presence) hasSameReadiness(other Presence) bool {
 	return p.Complete == other.Complete && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
-		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination &&
+		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination && a.encodings == b.encodings &&
 			slices.Equal(a.DeclinedStudyIDs, b.DeclinedStudyIDs) && slices.Equal(a.unreachableNames, b.unreachableNames)
 	})
 }
