@@ -106,7 +106,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
 		s.Summary.RestoreCount++
 		if s.Nodes = (nodeState{}); s.FormatVersion >= quotaFormatVersion {
-			s.Credentials.resetCredentials(s.TimeMs)
+			s.Credentials.resetCredentials()
 		}
 	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss: // They affect no rule.
 	case *fedfencev1.Command_RotateSecret:

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -9,6 +11,9 @@ import (
 
 // ownerPrefix precedes the name of a study's owner in the holder of a credential.
 const ownerPrefix = "researcher/"
+
+// restoredSerialNumber stands for an owner's certificates from before a restore. No serial number has a leading zero.
+const restoredSerialNumber = "\x00"
 
 // credentialState maps each holder with a recorded certificate or revocation by name to the expiries of
 // its certificates, by serial number. A revoked certificate has the expiry 0.
@@ -19,6 +24,7 @@ func (c credentialState) registerCredential(credential *fedfencev1.Credential) {
 	if c[holder] == nil {
 		c[holder] = make(map[string]int64)
 	}
+	delete(c[holder], restoredSerialNumber)
 	if _, isKnown := c[holder][serialNumber]; !isKnown {
 		c[holder][serialNumber] = credential.GetExpiryMs()
 	}
@@ -36,10 +42,12 @@ func (c credentialState) revokeCredentials(revocation *fedfencev1.RevokeCredenti
 	}
 }
 
-// resetCredentials keeps only the owners whose studies had stopped. No certificate is valid after a restore.
-func (c credentialState) resetCredentials(timeMs int64) {
-	for holder := range c {
-		if owner, isOwner := strings.CutPrefix(holder, ownerPrefix); !isOwner || c.checkOwner(owner, timeMs) == nil {
+// resetCredentials keeps only each owner's last expiry, which counts until the next registration. No certificate is valid after a restore.
+func (c credentialState) resetCredentials() {
+	for holder, expiries := range c {
+		if strings.HasPrefix(holder, ownerPrefix) {
+			c[holder] = map[string]int64{restoredSerialNumber: slices.Max(slices.Collect(maps.Values(expiries)))}
+		} else {
 			delete(c, holder)
 		}
 	}

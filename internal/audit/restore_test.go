@@ -40,3 +40,18 @@ func TestReplayChecksLastVersionsInReceiptOfRestore(t *testing.T) {
 	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{Earlier: []*Document{panicOnError(f.openDocument(receipt))}})
 	require.ErrorContains(t, err, "but the manifests give map[1:4]")
 }
+
+func TestOwnersExpiryOutlastsRestoresUntilANewCertificateIsRegistered(t *testing.T) {
+	credentials := make(credentialState)
+	requireExpiry := func(expectedMs int64) {
+		require.NoError(t, credentials.checkOwner("lan", expectedMs-1))
+		require.Error(t, credentials.checkOwner("lan", expectedMs))
+	}
+	credentials.registerCredential(&fedfencev1.Credential{Holder: ownerPrefix + "lan", SerialNumber: []byte{1}, ExpiryMs: 100})
+	for range 2 {
+		credentials.resetCredentials()
+		requireExpiry(100)
+	}
+	credentials.registerCredential(&fedfencev1.Credential{Holder: ownerPrefix + "lan", SerialNumber: []byte{2}, ExpiryMs: 50})
+	requireExpiry(50)
+}

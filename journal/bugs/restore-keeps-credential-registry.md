@@ -5,5 +5,5 @@
 - **Symptom:** The new operator credential was refused, and a study outlived its owner's last credential.
 - **Cause:** The restore record reset only the trust in nodes.
 - **Fix:** From cluster version 3 it also clears the registry, in the ledger and in `verify`. Researchers without a valid credential keep their entries, so their studies stay stopped.
-- **Test:** `TestRestoreForgetsTheCertificatesOfTheOldAuthority`. It fails without the fix. The compatibility tests now expect `owner_expiry_ms` 0 after a restore.
+- **Test:** `TestRestoreForgetsTheCertificatesOfTheOldAuthority`. It fails without the fix.
 - **Cost:** A new rule of cluster version 3. Revocations after the backup must be repeated.

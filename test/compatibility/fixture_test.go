@@ -100,10 +100,6 @@ func (f *fixture) requireRecordedOutputs(pattern string, expectedCount int, igno
 		for _, key := range ignoredKeys {
 			delete(recorded.Output.(map[string]any), key)
 		}
-		// A restore forgets the certificates of the old authority.
-		if output, _ := recorded.Output.(map[string]any); f.clusterDirectory == "restored" && output["owner_expiry_ms"] != nil {
-			output["owner_expiry_ms"] = 0.0
-		}
 		// Researchers no longer get manifests. The last of two equal flags counts.
 		if recorded.Arguments[0] == "model" || slices.Contains(recorded.Arguments, "--credential") {
 			recorded.Arguments = append(recorded.Arguments, "--credential", f.clusterDirectory+"/credentials/auditor.pem")

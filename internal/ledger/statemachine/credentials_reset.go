@@ -10,6 +10,7 @@ import (
 
 // resetCredentials forgets the certificates of the authority that a restore replaces. It keeps those of
 // researchers who had no valid one, whose studies stay stopped until a new certificate is registered.
+// Every other study keeps its owner_expiry_ms until a certificate of its owner is registered or revoked.
 func (t *transaction) resetCredentials() {
 	if t.ClusterVersion < QuotaClusterVersion {
 		return
@@ -31,9 +32,4 @@ func (t *transaction) resetCredentials() {
 		})
 		maps.DeleteFunc(r.nameRevocationCounts, func(holder string, _ uint32) bool { return forgetRow(holder, schema.RevokedHolderTable, holder) })
 	})
-	for _, entry := range t.studies {
-		t.updateStudy(entry.study.Id, func(study *fedfencev1.Study) {
-			study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(study.Owner)
-		})
-	}
 }

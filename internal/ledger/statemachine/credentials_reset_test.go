@@ -31,3 +31,21 @@ func TestRestoreForgetsTheCertificatesOfTheOldAuthority(t *testing.T) {
 	require.NoError(t, s.ledger.AppendRestore(protocol.ClusterID{2}, 0))
 	require.True(t, isOwnerRevoked(), "a restore must not resume the studies of a revoked owner")
 }
+
+func TestOwnersExpiryOutlastsRestoresUntilANewCertificateIsRegistered(t *testing.T) {
+	s := newScript(t)
+	requireExpiry := func(expectedMs int64) {
+		study, err := s.ledger.GetStudy(privateStudy)
+		require.NoError(t, err)
+		require.Equal(t, expectedMs, study.GetOwnerExpiryMs())
+	}
+	s.requireAccepted(s.newRegistration(newOwnerCredential(1, 1<<40)))
+	for _, cluster := range []protocol.ClusterID{{1}, {2}} {
+		require.NoError(t, s.ledger.AppendRestore(cluster, 0))
+		require.NoError(t, s.ledger.Close())
+		s.openLedger(t)
+		requireExpiry(1 << 40)
+	}
+	s.applyUnmodeled(s.newRegistration(newOwnerCredential(2, 1<<39)))
+	requireExpiry(1 << 39)
+}
