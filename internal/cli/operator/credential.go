@@ -115,11 +115,11 @@ func writeCredential(cmd *cobra.Command, path string, write func(expiry time.Tim
 	})
 }
 
-// copyOwnCredential returns the path of a new copy of the file at path if the command itself uses that, and otherwise "".
+// copyOwnCredential returns the path of a new copy of the file at path if the command itself uses that and it has not expired, and otherwise "".
 // If its holder was ever revoked by name, the renewal is refused until the previous credential has registered it.
 func copyOwnCredential(cmd *cobra.Command, path string) (string, error) {
 	own, ownErr := command.LoadCredential(cmd, pki.RoleOperator)
-	if replaced, _, err := pki.LoadCredential(path); ownErr != nil || err != nil || !replaced.Leaf.Equal(own.Leaf) {
+	if replaced, _, err := pki.LoadCredential(path); ownErr != nil || err != nil || !replaced.Leaf.Equal(own.Leaf) || time.Now().After(own.Leaf.NotAfter) {
 		return "", nil //nolint:nilerr // The write or the registration reports an unusable file.
 	}
 	data, err := os.ReadFile(path)

@@ -39,32 +39,51 @@ The check reserves nothing, so only one operator should stop nodes at a time.`,
 		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
 		Args:    command.RequireArguments(1, math.MaxInt),
 		RunE: func(cmd *cobra.Command, names []string) error {
-			check, err := newFileCheck(cmd)
+			timeout, err := command.GetRetryTimeout(cmd)
 			if err != nil {
 				return err
 			}
-			for deadline := time.Now().Add(waitTimeout); ; {
+			reasons, err := waitUntilSafe(cmd.Context(), waitTimeout, timeout, func(check fileCheck) ([]string, error) {
 				// Each check has its own --timeout.
-				reasons, err := command.FetchWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) ([]string, error) {
+				return command.FetchWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) ([]string, error) {
 					status, err := exchange.GetClusterStatus(ctx)
 					if err != nil {
 						return nil, err
 					}
 					return listStopBlockingReasons(listMemberRecords(cmd.Context(), exchange, status, check), listAggregatorRecords(exchange.Cluster(), status), names)
 				})
-				if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable {
-					reasons = strings.Split("no ledger majority answered: "+err.Error(), "\n")
-				} else if err != nil {
-					return err
-				}
-				if len(reasons) == 0 || !time.Now().Before(deadline) || timeutil.Sleep(cmd.Context(), stopCheckInterval) != nil {
-					return printStopCheck(cmd, command.UserText(strings.Join(names, ", ")), reasons)
-				}
+			})
+			if err != nil {
+				return err
 			}
+			return printStopCheck(cmd, command.UserText(strings.Join(names, ", ")), reasons)
 		},
 	}
 	cmd.Flags().DurationVar(&waitTimeout, "wait", 0, "repeat the check for up to this `duration`, until it succeeds")
 	return cmd
+}
+
+// waitUntilSafe repeats listReasons for up to waitTimeout, until it returns none. Only a call that began a check
+// of the files may end the wait. The others reuse the last check, so that polling makes no replica read its files.
+func waitUntilSafe(ctx context.Context, waitTimeout, checkTimeout time.Duration, listReasons func(fileCheck) ([]string, error)) ([]string, error) {
+	var check fileCheck
+	for deadline, checksFiles := time.Now().Add(waitTimeout), true; ; {
+		if checksFiles {
+			check = fileCheck{time.Now(), time.Now().Add(checkTimeout)}
+		}
+		reasons, err := listReasons(check)
+		if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable {
+			reasons = strings.Split("no ledger majority answered: "+err.Error(), "\n")
+		} else if err != nil || checksFiles && len(reasons) == 0 {
+			return nil, err
+		}
+		if checksFiles && !time.Now().Before(check.deadline) {
+			checkTimeout *= 2 // Otherwise a slow check would never end within the call that began it.
+		}
+		if checksFiles = len(reasons) == 0; !checksFiles && (!time.Now().Before(deadline) || timeutil.Sleep(ctx, stopCheckInterval) != nil) {
+			return reasons, nil //nolint:nilerr // An interrupted wait reports its last reasons.
+		}
+	}
 }
 
 func printStopCheck(cmd *cobra.Command, names command.UserText, reasons []string) error {

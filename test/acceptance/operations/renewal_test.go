@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,19 @@ func TestOperatorWhoWasOnceRevokedRenewsTheOwnCredential(t *testing.T) {
 	require.NoError(t, e.RestartNode("ledger-0"))
 	clustertest.RequireOutput(t, e.Directory, "credential", "register", path, "--credential", findFile(t, path+".*"))
 	clustertest.RequireOutput(t, e.Directory, "credential", "list", "--credential", path)
+}
+
+func TestRenewalOfTheOwnExpiredCredentialRegistersItself(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	path := e.issueCredential(pki.RoleOperator, "alice")
+	clustertest.RequireOutput(t, e.Directory, "credential", "renew", path, "--expires", "3s")
+	time.Sleep(4 * time.Second)
+	_, stderr, err := clustertest.RunCommand(t, e.Directory, "credential", "renew", path, "--credential", path)
+	require.NoError(t, err)
+	require.Empty(t, stderr)
+	copies, err := filepath.Glob(path + ".*")
+	require.NoError(t, err)
+	require.Empty(t, copies)
 }
 
 func TestRotationIsRefusedInACopyThatLacksARenewal(t *testing.T) {
