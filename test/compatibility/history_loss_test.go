@@ -3,7 +3,9 @@ package compatibility
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
 
@@ -78,4 +81,38 @@ func TestRevokedAuditorsBackupCannotDecryptLaterObjects(t *testing.T) {
 	require.NoError(t, os.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return bytes.Equal(f.readFile(path), model) })]))
 	require.NoError(t, jsonfile.WriteValue(f.getPath("object-store.json"), bucket.Settings, 0o600))
 	require.EqualValues(t, 1, f.runCommand("backup", "extend", "backup", "object-store.json")["lost_model_count"])
+}
+
+func TestAcceptedLossBlocksNothingWhileAReplicaIsDown(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	cluster := f.startRestoredCluster(5)
+	f.waitForOutput(true, "", "status")
+	// Both are written by the restore, so every replica has them.
+	modelPath := "models/initial/" + filepath.Base(f.listPaths("restored/nodes/ledger-0/data/models/initial/*")[0])
+	segmentPath := "state/segments/" + filepath.Base(f.findSegment("ledger-0", []byte(privateStudy)))
+	for _, name := range cluster.ListNodes(pki.RoleLedger) {
+		dataDirectory := f.getPath("restored/nodes/" + name + "/data")
+		require.NoError(t, errors.Join(cluster.TerminateNode(name), os.Remove(filepath.Join(dataDirectory, modelPath)), os.Remove(filepath.Join(dataDirectory, segmentPath))))
+	}
+	for _, name := range cluster.ListNodes(pki.RoleLedger) {
+		require.NoError(t, cluster.RestartNode(name))
+	}
+	for _, name := range cluster.ListNodes(pki.RoleLedger) {
+		waitUntilVoter(t, cluster, name)
+		f.waitForMetric(cluster, name, "fedfence_ledger_lost_segments", 1)
+		f.waitForMetric(cluster, name, "fedfence_ledger_lost_models", 1)
+	}
+	require.EqualValues(t, 2, f.runCommand("backup", "accept-loss", "--yes")["accepted_count"])
+
+	require.NoError(t, errors.Join(cluster.KillNode("ledger-4"), cluster.KillNode("ledger-3"), cluster.WipeNode("ledger-3"), cluster.RestartNode("ledger-3")))
+	waitUntilVoter(t, cluster, "ledger-3")
+	f.waitForOutput(true, "It is safe", "member", "safe-to-stop", "ledger-2")
+	backup := f.runCommand("backup", "new-backup")
+	require.EqualValues(t, 1, backup["lost_segment_count"])
+	require.EqualValues(t, 1, backup["lost_model_count"])
+	f.decodeOutput([]string{"member", "remove", "ledger-4", "--yes"})
+
+	// Unlike a dead replica, a paused one refuses no connection.
+	require.NoError(t, cluster.PauseNode("ledger-3"))
+	require.EqualValues(t, 1, f.runCommand("backup", "other-backup")["lost_model_count"])
 }

@@ -1,8 +1,10 @@
 package compatibility
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +16,12 @@ func (f *fixture) deleteSegments(nodePattern, digits string) {
 	for _, path := range f.listPaths("restored/nodes/" + nodePattern + "/data/state/segments/[" + digits + "]" + strings.Repeat("?", 63)) {
 		require.NoError(f.t, os.Remove(path))
 	}
+}
+
+// findSegment returns the path of the first of a restored replica's segments that contains content.
+func (f *fixture) findSegment(nodeName string, content []byte) string {
+	paths := f.listPaths("restored/nodes/" + nodeName + "/data/state/segments/" + strings.Repeat("?", 64))
+	return paths[slices.IndexFunc(paths, func(path string) bool { return bytes.Contains(f.readFile(path), content) })]
 }
 
 // restoreAgain replaces the backup and the stopped cluster by backupName and its restore.

@@ -9,48 +9,67 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
-// CheckFiles confirms that each model that counts as stored has a file, and verifies the content of the newest
-// maxReadBytes. The others count as missing again. It returns the first error, after it has checked every study.
-func (s *Store) CheckFiles(ctx context.Context, maxReadBytes int64) (firstErr error) {
-	studies := s.config.Ledger.ListStudies()
-	for _, study := range studies {
-		firstErr = cmp.Or(firstErr, s.checkStudy(ctx, study, maxReadBytes/int64(len(studies))))
-	}
-	return firstErr
+// storedModel is a model that has a file.
+type storedModel struct {
+	committedModel
+	sizeBytes int64
 }
 
-func (s *Store) checkStudy(ctx context.Context, study *fedfencev1.Study, remainingBytes int64) error {
+// CheckFiles confirms that each model that counts as stored has a file. Unless maxReadBytes is 0, it verifies the content of each head model, and of
+// the newest maxReadBytes of the others. Those that fail count as missing again. It returns the first error, after it has checked every study.
+func (s *Store) CheckFiles(ctx context.Context, maxReadBytes int64) (firstErr error) {
+	var candidates []storedModel
+	for _, study := range s.config.Ledger.ListStudies() {
+		remainingBytes := maxReadBytes
+		firstErr = cmp.Or(firstErr, s.checkStudy(ctx, study, func(model storedModel) {
+			if maxReadBytes > 0 && model.version.GetNumber() == study.GetHeadVersion() {
+				s.checkContent(model)
+			} else if model.sizeBytes <= remainingBytes {
+				candidates, remainingBytes = append(candidates, model), remainingBytes-model.sizeBytes
+			}
+		}))
+	}
+	slices.SortStableFunc(candidates, func(a, b storedModel) int {
+		return cmp.Compare(b.version.GetPublishTimeMs(), a.version.GetPublishTimeMs())
+	})
+	for _, model := range candidates {
+		if model.sizeBytes <= maxReadBytes && ctx.Err() == nil {
+			maxReadBytes -= model.sizeBytes
+			s.checkContent(model)
+		}
+	}
+	return cmp.Or(firstErr, ctx.Err())
+}
+
+// checkStudy passes the models that have a file to visit, newest first.
+func (s *Store) checkStudy(ctx context.Context, study *fedfencev1.Study, visit func(storedModel)) (err error) {
 	checkPage := func(first, count uint64) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		models, err := s.listKnownModels(study, first, int(count))
 		for _, model := range slices.Backward(models) {
-			remainingBytes -= s.checkFile(model, remainingBytes)
+			if info, err := s.config.FS.Stat(model.path); err != nil {
+				s.repeatRepair(model)
+			} else {
+				visit(storedModel{model, info.Size()})
+			}
 		}
-		return cmp.Or(err, ctx.Err())
+		return err
 	}
-	err := checkPage(0, 1)
 	first := s.skipArchived(study.GetId(), max(s.getProgress(study.GetId()).EvictedVersion, 1))
 	for end := study.GetHeadVersion() + 1; end > first && err == nil; {
 		count := min(end-first, repairPageSize)
 		end -= count
 		err = checkPage(end, count)
 	}
-	return err
+	return cmp.Or(err, checkPage(0, 1))
 }
 
-// checkFile returns the number of bytes that it read.
-func (s *Store) checkFile(model committedModel, maxReadBytes int64) int64 {
-	info, err := s.config.FS.Stat(model.path)
-	if err != nil {
-		s.repeatRepair(model)
-		return 0
+func (s *Store) checkContent(model storedModel) {
+	if _, err := s.readStoredModel(model.committedModel); err != nil && s.needsFile(model.committedModel) {
+		s.setMissing(model.committedModel, true)
 	}
-	if info.Size() > maxReadBytes {
-		return 0
-	}
-	if _, err := s.readStoredModel(model); err != nil && s.needsFile(model) {
-		s.setMissing(model, true)
-	}
-	return info.Size()
 }
 
 // needsFile is false for a model that has moved to a segment or to the object store.

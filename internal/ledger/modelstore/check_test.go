@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"context"
 	"io/fs"
 	"syscall"
 	"testing"
@@ -117,4 +118,47 @@ func TestRepairPassesASegmentOfVersionsOnlyIfItIsLost(t *testing.T) {
 	require.NoError(t, f.CheckFiles(t.Context(), 0))
 	require.Zero(t, f.CountMissingModels())
 	f.requireFiles(string(initialModel), "head")
+}
+
+// sharedBudgetLedger also lists studies whose models use none of the bytes of a check.
+type sharedBudgetLedger struct{ *fakeLedger }
+
+func (l sharedBudgetLedger) ListStudies() []*fedfencev1.Study {
+	return append(l.fakeLedger.ListStudies(), &fedfencev1.Study{Id: studyID + 1}, &fedfencev1.Study{Id: studyID + 2})
+}
+
+func (l sharedBudgetLedger) ListVersions(id uint32, firstNumber uint64, limit int) ([]*fedfencev1.Version, error) {
+	if id != studyID {
+		return nil, nil
+	}
+	return l.fakeLedger.ListVersions(id, firstNumber, limit)
+}
+
+func TestCheckHashesEveryHeadModelAndTheNewestBytesOfAllStudies(t *testing.T) {
+	for maxReadBytes, expected := range map[int]versionSet{0: nil, 1: {2}, len("first"): {1, 2}, 1 << 20: {0, 1, 2}} {
+		f, _ := newCopyFixture(t)
+		for version := range uint64(3) {
+			f.overwriteFile(f.getModelPath(version), "wrong")
+		}
+		f.config.Ledger = sharedBudgetLedger{f.ledger}
+		require.NoError(t, f.CheckFiles(t.Context(), int64(maxReadBytes)))
+		require.Equal(t, expected, f.getProgress(studyID).MissingVersions, maxReadBytes)
+	}
+}
+
+func TestAcceptedLossNeedsTheAnswersOfHalfOfThePeers(t *testing.T) {
+	for _, test := range []struct {
+		isAccepted bool
+		secondErr  error
+		expected   bool
+	}{{false, ErrMissing, false}, {true, syscall.ECONNREFUSED, false}, {true, ErrMissing, true}} {
+		f := newFixture(t, newStudyFixture(t).ledger)
+		f.config.IsLossAccepted = func(uint32, uint64) bool { return test.isAccepted }
+		f.peers = []Peer{
+			func(context.Context, uint32, uint64) ([]byte, error) { return nil, syscall.ECONNREFUSED },
+			func(context.Context, uint32, uint64) ([]byte, error) { return nil, test.secondErr },
+		}
+		require.Equal(t, test.expected, f.RepairHeadModels(t.Context()) == nil, test)
+		require.Equal(t, test.expected, f.IsLost(studyID, 0), test)
+	}
 }

@@ -25,12 +25,17 @@ func (s *Store) setMissing(model committedModel, isMissing bool) {
 
 func (s *Store) setLost(model committedModel) {
 	studyID, number := model.version.GetStudyId(), model.version.GetNumber()
-	if !s.getProgress(studyID).LostVersions.hasVersion(number) {
+	if !s.IsLost(studyID, number) {
 		s.config.Logger.Error("no replica has an intact copy of a model: run 'fedfence backup repair'", "path", model.path)
 	}
 	s.updateProgress(studyID, func(p *studyProgress) {
 		p.MissingVersions, p.LostVersions = p.MissingVersions.setVersion(number, true), p.LostVersions.setVersion(number, true)
 	})
+}
+
+// IsLost reports whether ListLostModels has a version.
+func (s *Store) IsLost(studyID uint32, version uint64) bool {
+	return s.getProgress(studyID).LostVersions.hasVersion(version)
 }
 
 // ListLostModels returns the models that no source had at the last attempt that all answered.

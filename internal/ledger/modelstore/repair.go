@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 const (
@@ -74,7 +75,7 @@ func (s *Store) fetchCopy(ctx context.Context, model committedModel) ([]byte, er
 // that an unreachable peer costs one timeout and not one per model.
 func (s *Store) fetchFromPeers(ctx context.Context, model committedModel) ([]byte, error) {
 	peers, firstIndex := s.config.ListPeers(), int(s.preferredPeer.Load())
-	cause := ErrMissing
+	cause, unansweredCount := ErrMissing, len(peers)
 	for offset := range peers {
 		index := (firstIndex + offset) % len(peers)
 		data, err := peers[index](ctx, model.version.GetStudyId(), model.version.GetNumber())
@@ -84,12 +85,18 @@ func (s *Store) fetchFromPeers(ctx context.Context, model committedModel) ([]byt
 		}
 		if err != nil && !errors.Is(err, ErrMissing) {
 			cause = err
+		} else {
+			unansweredCount--
 		}
 		if ctx.Err() != nil {
 			s.preferredPeer.Store(int32(index + 1))
 			cause = ctx.Err()
 			break
 		}
+	}
+	if ctx.Err() == nil && segment.ConfirmsAcceptedLoss(len(peers), unansweredCount) &&
+		s.config.IsLossAccepted != nil && s.config.IsLossAccepted(model.version.GetStudyId(), model.version.GetNumber()) {
+		cause = ErrMissing
 	}
 	return nil, fmt.Errorf("fetch model of %v from %d peers: %w", model, len(peers), cause)
 }

@@ -23,6 +23,8 @@ const (
 	historyWaitTimeout  = 3 * time.Second
 	historyPollInterval = 20 * time.Millisecond
 	lostRetryTimeout    = 10 * time.Second
+	// lostReadTimeout is how long a read of lost history waits for the sources to answer again. After that, their last answers stand.
+	lostReadTimeout = time.Second
 )
 
 // fileChecks schedules the checks of the history's files: one after the start, and one for each later request.

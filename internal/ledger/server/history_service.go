@@ -92,7 +92,7 @@ func (s historyService) RepairHistory(ctx context.Context, request *fedfencev1.R
 	}
 	for _, reference := range s.listSegments() {
 		if reference.Hash == hash {
-			return &fedfencev1.RepairHistoryResponse{}, s.ledger.GetSegmentStore().WriteSegment(reference, request.GetData())
+			return &fedfencev1.RepairHistoryResponse{}, s.segments.StoreSegment(reference, request.GetData())
 		}
 	}
 	return nil, rejectRequest(reasonNotFound, "ledger has no segment with hash %x", hash)

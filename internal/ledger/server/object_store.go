@@ -13,6 +13,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -55,7 +56,16 @@ func (s *server) fetchModel(ctx context.Context, studyID uint32, version uint64)
 		}
 		defer s.modelFetches.Release(role, 1)
 	}
-	return s.models.ReadModel(ctx, studyID, version)
+	// A gateway stores no model, so it never learns of a repair.
+	if protocol.IsGateway(s.name) || !s.models.IsLost(studyID, version) {
+		return s.models.ReadModel(ctx, studyID, version)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lostReadTimeout)
+	defer cancel()
+	if model, hash, err = s.models.ReadModel(ctx, studyID, version); err != nil {
+		err = fmt.Errorf("study %d, version %d: %w", studyID, version, modelstore.ErrMissing)
+	}
+	return model, hash, err
 }
 
 func (s *server) uploadHistory(ctx context.Context) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -139,10 +140,16 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
 		return nil, err
 	}
+	s.segments.IsLossAccepted = func(hash segment.Hash) bool {
+		return s.ledger.GetState().AcceptedLosses[statemachine.HistoryItem{Hash: hash}]
+	}
 	if s.models, err = modelstore.Open(modelstore.Config{
 		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
 		KeepsNoCopies: protocol.IsGateway(s.name), IsSegmentLost: s.segments.IsLost,
+		IsLossAccepted: func(studyID uint32, version uint64) bool {
+			return s.ledger.GetState().IsModelLossAccepted(studyID, version)
+		},
 	}); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -74,20 +75,32 @@ func (s *server) runWithSegments(ctx context.Context, read func() error) error {
 			return err
 		}
 		fetched[missing.Reference.Hash] = true
-		// The fetch outlives the call, so that the client's retry does not begin it again.
-		select {
-		case result := <-s.segmentFetches.DoChan(missing.Reference.Hash.String(), func() (any, error) {
-			return nil, s.segments.RepairSegment(s.draining, missing.Reference)
-		}):
-			if result.Err == nil {
-				continue
-			} else if errors.Is(result.Err, segment.ErrLost) {
-				return connect.NewError(connect.CodeDataLoss, result.Err)
-			}
-		case <-ctx.Done():
+		if err := s.awaitSegment(ctx, missing.Reference); err != nil {
+			return err
 		}
-		return newUnavailableError(fmt.Sprintf("replica has not obtained an intact copy of segment %v", missing.Reference.Hash))
 	}
+}
+
+func (s *server) awaitSegment(ctx context.Context, reference segment.Reference) error {
+	var lostTimeout <-chan time.Time
+	if s.segments.IsLost(reference) {
+		lostTimeout = time.After(lostReadTimeout)
+	}
+	// The fetch outlives the call, so that the client's retry does not begin it again.
+	select {
+	case result := <-s.segmentFetches.DoChan(reference.Hash.String(), func() (any, error) {
+		return nil, s.segments.RepairSegment(s.draining, reference)
+	}):
+		if result.Err == nil {
+			return nil
+		}
+	case <-lostTimeout:
+	case <-ctx.Done():
+	}
+	if s.segments.IsLost(reference) {
+		return connect.NewError(connect.CodeDataLoss, fmt.Errorf("fetch segment %v: %w", reference.Hash, segment.ErrLost))
+	}
+	return newUnavailableError(fmt.Sprintf("replica has not obtained an intact copy of segment %v", reference.Hash))
 }
 
 // listSegments returns the segments that this node keeps. A gateway keeps no models.

@@ -35,3 +35,9 @@ func (r *Replicator) HasPeerSegments(references []Reference) bool {
 		return !isAbsent && r.isMissing(reference)
 	})
 }
+
+// ConfirmsAcceptedLoss reports whether enough peers have answered that they lack history whose loss was accepted. Every member
+// lacked it then, so those that are down need not answer again. Half must, because a later repair may have given it to all.
+func ConfirmsAcceptedLoss(peerCount, unansweredCount int) bool {
+	return 2*unansweredCount <= peerCount
+}

@@ -38,3 +38,23 @@ func TestPromotionWaitsOnlyForSegmentsThatAPeerMayHold(t *testing.T) {
 	require.True(t, r.HasPeerSegments(testReferences))
 	require.False(t, r.IsLost(testReference), "the object store has not answered")
 }
+
+func TestAcceptedLossNeedsTheAnswersOfHalfOfThePeers(t *testing.T) {
+	for _, test := range []struct {
+		isAccepted bool
+		secondErr  error
+		expected   bool
+	}{{false, fs.ErrNotExist, false}, {true, context.DeadlineExceeded, false}, {true, fs.ErrNotExist, true}} {
+		r := openReplicator(t, vfs.NewMem(), nil)
+		r.IsLossAccepted = func(Hash) bool { return test.isAccepted }
+		r.listPeers = func() []Source {
+			return []Source{
+				func(context.Context, Reference) ([]byte, error) { return nil, context.DeadlineExceeded },
+				func(context.Context, Reference) ([]byte, error) { return nil, test.secondErr },
+			}
+		}
+		require.Error(t, r.RepairSegment(t.Context(), testReference))
+		require.Equal(t, test.expected, r.IsLost(testReference), test)
+		require.Equal(t, test.expected, r.HasPeerSegments(testReferences), test)
+	}
+}

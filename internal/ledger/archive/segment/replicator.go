@@ -44,6 +44,9 @@ type Source func(ctx context.Context, reference Reference) ([]byte, error)
 // It deletes a local copy only directly after it has verified the object store's.
 // It starts no background work. Each of its passes has one caller at a time.
 type Replicator struct {
+	// IsLossAccepted, which may be set before the first use, reports whether the ledger records that no member had a segment.
+	IsLossAccepted func(Hash) bool
+
 	store     *Store
 	listPeers func() []Source
 	// preferredSource is the index of the source that last supplied a segment.
@@ -151,6 +154,11 @@ func (r *Replicator) repairSegment(ctx context.Context, reference Reference, rea
 		return fmt.Errorf("fetch segment %v: %w", reference.Hash, err)
 	}
 	r.repairCount.Add(1)
+	return r.StoreSegment(reference, data)
+}
+
+// StoreSegment writes a copy that was found. If that is lost too, the sources must answer again.
+func (r *Replicator) StoreSegment(reference Reference, data []byte) error {
 	r.lost.Delete(reference.Hash)
 	r.absentAtPeers.Delete(reference.Hash)
 	return r.store.WriteSegment(reference, data)
@@ -176,7 +184,7 @@ func (r *Replicator) fetchCopy(ctx context.Context, reference Reference, readObj
 	return nil, cmp.Or(errors.Join(unanswered...), ErrLost)
 }
 
-// fetchFromPeers returns fs.ErrNotExist if every peer answered without an intact copy. It begins with
+// fetchFromPeers returns fs.ErrNotExist if every peer answered without an intact copy, or enough for an accepted loss. It begins with
 // the peer that last succeeded, so that an unreachable one costs one timeout and not one per segment.
 func (r *Replicator) fetchFromPeers(ctx context.Context, reference Reference) ([]byte, error) {
 	sources, firstIndex := r.listPeers(), int(r.preferredSource.Load())
@@ -196,7 +204,8 @@ func (r *Replicator) fetchFromPeers(ctx context.Context, reference Reference) ([
 			unanswered = append(unanswered, err)
 		}
 	}
-	if len(unanswered) > 0 {
+	isConfirmed := ctx.Err() == nil && ConfirmsAcceptedLoss(len(sources), len(unanswered)) && r.IsLossAccepted != nil && r.IsLossAccepted(reference.Hash)
+	if len(unanswered) > 0 && !isConfirmed {
 		return nil, errors.Join(unanswered...)
 	}
 	r.absentAtPeers.Store(reference.Hash, true)
