@@ -2,13 +2,20 @@ package compatibility
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
 )
 
 // deleteSegments deletes the segment files whose names begin with one of digits.
@@ -24,9 +31,9 @@ func (f *fixture) findSegment(nodeName string, content []byte) string {
 	return paths[slices.IndexFunc(paths, func(path string) bool { return bytes.Contains(f.readFile(path), content) })]
 }
 
-// restoreAgain replaces the backup and the stopped cluster by backupName and its restore.
-func (f *fixture) restoreAgain(backupName string) {
-	require.NoError(f.t, errors.Join(os.RemoveAll(f.getPath("restored")), os.RemoveAll(f.getPath("backup")), os.Rename(f.getPath(backupName), f.getPath("backup"))))
+// restoreAgain replaces the backup and the stopped cluster by new-backup and its restore.
+func (f *fixture) restoreAgain() {
+	require.NoError(f.t, errors.Join(os.RemoveAll(f.getPath("restored")), os.RemoveAll(f.getPath("backup")), os.Rename(f.getPath("new-backup"), f.getPath("backup"))))
 	f.startRestoredCluster(1)
 }
 
@@ -42,7 +49,7 @@ func TestBackupContinuesAndRestoresAfterEverySegmentIsLost(t *testing.T) {
 	f.runCommand("backup", "extend", "new-backup", "restored/nodes/ledger-0")
 	f.runCommand("backup", "verify", "new-backup")
 
-	f.restoreAgain("new-backup")
+	f.restoreAgain()
 	f.runCommand("patient", "audit", "--patient", enrollment["patient_id"].(string))
 	f.waitForOutput(true, " leader ", "member", "list")
 }
@@ -61,7 +68,67 @@ func TestSurvivorsThatLackDifferentSegmentsGiveACompleteBackup(t *testing.T) {
 	require.EqualValues(t, 0, extended["lost_segment_count"])
 	require.EqualValues(t, 0, extended["lost_model_count"])
 
-	f.restoreAgain("new-backup")
+	f.restoreAgain()
+	f.waitForOutput(true, "", "status")
+	f.requireVersion2Studies()
+}
+
+func TestExtendedBackupOfTheReleaseHasANewFormatVersion(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	f.startStoredBucket()
+	f.runCommand("backup", "extend", "backup", "cluster/nodes/ledger-0")
+	require.Contains(t, string(f.readFile(f.getPath("backup/manifest.json"))), "{\n  \"format_version\": 2,")
+}
+
+// truncateBackup turns the release's backup into one that was made at position.
+func (f *fixture) truncateBackup(position uint64) {
+	manifest, err := backup.LoadManifest(f.getPath("backup"))
+	require.NoError(f.t, err)
+	path := f.listPaths("backup/records/*")[0]
+	data, sizeBytes := f.readFile(path), 0
+	for range position {
+		_, recordBytes := protowire.ConsumeBytes(data[sizeBytes:])
+		sizeBytes += recordBytes
+	}
+	manifest.Position, manifest.Segments = position, []backup.Segment{{FirstPosition: 1, Hash: fmt.Sprintf("%x", sha256.Sum256(data[:sizeBytes]))}}
+	require.NoError(f.t, errors.Join(os.Truncate(path, int64(sizeBytes)), jsonfile.WriteValue(f.getPath("backup/manifest.json"), manifest, 0o600)))
+}
+
+func TestRestoreFromASnapshotKeepsTheHistoryBeforeTheGap(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	// The backup ends within the first segment of each kind, and the survivor has no segment.
+	f.truncateBackup(100)
+	require.NoError(t, os.RemoveAll(f.getPath("cluster/nodes/ledger-0/data/state/segments")))
+	require.Positive(t, f.runCommand("backup", "extend", "backup", "cluster/nodes/ledger-0")["lost_segment_count"])
+	cluster := f.startRestoredCluster(1)
+	f.requireRecordedOutputs("online/model-long-*", 3)
+
+	f.runCommand("backup", "new-backup")
+	require.NoError(t, cluster.StopNodes())
+	f.restoreAgain()
+	f.requireRecordedOutputs("online/model-long-*", 3)
+}
+
+func TestSnapshotGetsEvictedSegmentsAndItsLostOneFromTheBucket(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	bucket, paths := f.startStoredBucket(), f.listPaths("bucket/*/*")
+	manifestsPath := paths[slices.IndexFunc(paths, func(path string) bool {
+		return len(f.listPaths("cluster/nodes/*/data/state/segments/"+filepath.Base(path))) == 0 && !bytes.Contains(f.readFile(path), []byte(`"dtype"`))
+	})]
+	objectName := strings.TrimPrefix(manifestsPath, f.getPath("bucket")+"/")
+	bucket.DeleteObject(objectName)
+	cluster := f.startAndEncryptBucket(bucket)
+	require.EqualValues(t, 1, f.runCommand("backup", "new-backup")["lost_segment_count"])
+	require.NoError(t, cluster.StopNodes())
+
+	bucket.PutObject(objectName, f.readFile(manifestsPath))
+	// Only the snapshot has the key of this model's object.
+	modelHash := fmt.Sprintf("%x", sha256.Sum256(f.readFile(f.getPath("models/long-1.safetensors"))))
+	require.NoError(t, errors.Join(os.Remove(f.listPaths("new-backup/models/*/" + modelHash)[0]), jsonfile.WriteValue(f.getPath("object-store.json"), bucket.Settings, 0o600)))
+	extended := f.runCommand("backup", "extend", "new-backup", "object-store.json")
+	require.EqualValues(t, 0, extended["lost_segment_count"])
+	require.EqualValues(t, 0, extended["lost_model_count"])
+	f.restoreAgain()
 	f.waitForOutput(true, "", "status")
 	f.requireVersion2Studies()
 }

@@ -245,3 +245,33 @@ type listedStore struct{ *objectstoretest.MemoryStore }
 func (s listedStore) ListObjects(context.Context) ([][sha256.Size]byte, error) {
 	return [][sha256.Size]byte{s.ArchivedHash}, nil
 }
+
+func TestSegmentDirectoryWithoutItsVolumeIsAnError(t *testing.T) {
+	survivor := nodetest.NewCluster(t, 1, 1).Ledgers[0]
+	testLog{"-", []uint64{2}, 0}.writeReplica(t, survivor, nil)
+	path, volume := filepath.Join(survivor.DataDirectory, storage.StateDirectoryName, "segments"), filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, errors.Join(os.RemoveAll(path), os.Symlink(volume, path)))
+	_, err := ExtendFromReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
+	require.ErrorContains(t, err, path)
+	require.NoError(t, os.Mkdir(volume, directoryMode))
+	_, err = ExtendFromReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
+	require.NoError(t, err)
+}
+
+func TestSurvivorThatEndsInAGapNarrowsIt(t *testing.T) {
+	directory, origin := t.TempDir(), new(memorySource)
+	for _, actor := range "abcde" {
+		origin.addCommand(&fedfencev1.Command{Actor: string(actor)})
+	}
+	manifest := new(memorySource).updateBackup(t, directory, nodetest.NewCluster(t, 1, 1).Description)
+	require.NoError(t, os.Mkdir(getSnapshotPath(directory, ""), directoryMode))
+	indexHash, err := writeSnapshotFile(directory, []byte("{}"))
+	require.NoError(t, err)
+	manifest.Snapshot = &Snapshot{Position: 5, IndexHash: indexHash}
+	require.NoError(t, manifest.writeSegment(directory, Segment{FirstPosition: 5, FollowsGap: true}, func(write func(*fedfencev1.Record) error) error { return write(origin.records[4]) }))
+	for index, position := range []uint64{2, 1, 4, 4} {
+		require.NoError(t, manifest.addCommittedRecords(t.Context(), directory, &memorySource{records: origin.records[:position]}, position, func(*fedfencev1.Record) {}))
+		require.NoError(t, manifest.writeManifest(directory))
+		require.Equal(t, []string{"abe", "abcde"}[index/2], readActors(t, directory))
+	}
+}

@@ -35,7 +35,7 @@ func updateManifest(directory string, cluster *protocol.Cluster, update func(*Ma
 	manifest, err := LoadManifest(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		manifest = &Manifest{FormatVersion: formatVersion, Cluster: cluster}
+		manifest = &Manifest{Cluster: cluster}
 	case err != nil:
 		return nil, err
 	case manifest.Cluster.ID != cluster.ID:

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	formatVersion       = 1
+	// Version 2 added tails, snapshots and ModelFileCount to version 1.
+	formatVersion       = 2
 	manifestName        = "manifest.json"
 	recordDirectoryName = "records"
 	// Records link patients to studies, so only the owner may read a backup.
@@ -37,7 +38,7 @@ type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	// Cluster is the public description of the source. It verifies that cluster's receipts.
 	Cluster *protocol.Cluster `json:"cluster"`
-	// Position, TimeMs and LastRecordHash are those of the last record. Earlier releases need the hash to continue a backup.
+	// Position, TimeMs and LastRecordHash are those of the last record. Only version 1 used the hash.
 	Position       uint64    `json:"position"`
 	TimeMs         int64     `json:"time_ms"`
 	LastRecordHash string    `json:"last_record_sha256"`
@@ -80,7 +81,7 @@ func getModelPath(directory string, hash protocol.Hash) string {
 func LoadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestName)
 	manifest := new(Manifest)
-	if err := jsonfile.ReadValue(path, formatVersion, manifest); errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadValue(path, formatVersion, manifest, 1); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
 	} else if err != nil {
 		return nil, err
@@ -92,6 +93,7 @@ func LoadManifest(directory string) (*Manifest, error) {
 }
 
 func (m *Manifest) writeManifest(directory string) error {
+	m.FormatVersion = formatVersion
 	return jsonfile.WriteValue(filepath.Join(directory, manifestName), m, fileMode)
 }
 

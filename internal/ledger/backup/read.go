@@ -97,15 +97,20 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	if m.Snapshot == nil {
 		return models, nil
 	}
-	index, err := m.Snapshot.loadIndex(directory)
-	for _, model := range index.Models {
-		models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs})
+	for snapshot := m.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
+		index, err := snapshot.loadIndex(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, model := range index.Models {
+			models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs})
+		}
 	}
 	compareModels := func(a, b modelReference) int {
 		return cmp.Or(cmp.Compare(a.studyID, b.studyID), cmp.Compare(a.version, b.version))
 	}
 	slices.SortFunc(models, compareModels)
-	return slices.CompactFunc(models, func(a, b modelReference) bool { return compareModels(a, b) == 0 }), err
+	return slices.CompactFunc(models, func(a, b modelReference) bool { return compareModels(a, b) == 0 }), nil
 }
 
 func (m *Manifest) listModels(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {

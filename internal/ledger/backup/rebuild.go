@@ -1,13 +1,9 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"path/filepath"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -31,54 +27,23 @@ func (m *Manifest) rebuildState(ctx context.Context, directory, scratchDirectory
 		}
 	}
 	if m.CountLostSegments() > 0 {
-		if err := m.rebuildLostSegments(ctx, directory, scratchDirectory, state.GetSegmentStore()); err != nil {
+		if err := m.salvageHistory(ctx, directory, scratchDirectory, state, startStage); err != nil {
 			return nil, err
 		}
 	}
 	return m.scanRecords(ctx, directory, startStage, m.Snapshot.selectLaterRecords(state.ReplayRecords))
 }
 
-// rebuildLostSegments replays the records before the first gap, which may have segments that the snapshot's source had lost.
-func (m *Manifest) rebuildLostSegments(ctx context.Context, directory, scratchDirectory string, store *segment.Store) error {
-	return runWithState(scratchDirectory, m.ListClusterIDs()[0], func(replayed *statemachine.Ledger) (err error) {
-		for remaining := m.Segments; err == nil && len(remaining) > 0 && !remaining[0].FollowsGap; remaining = remaining[1:] {
-			err = scanSegment(remaining[0].getPath(directory), remaining[0].Hash, func(records []*fedfencev1.Record) error {
-				return cmp.Or(context.Cause(ctx), replayed.ReplayRecords(records))
-			})
-		}
-		if err == nil {
-			err = replayed.AwaitArchival(ctx)
-		}
-		for _, reference := range replayed.ListSegments() {
-			if err == nil && slices.Contains(m.Snapshot.LostSegments, reference) {
-				data, readErr := replayed.GetSegmentStore().ReadSegment(reference)
-				err = cmp.Or(readErr, store.WriteSegment(reference, data))
-			}
-		}
+// salvageHistory rebuilds the backup's state before its last gap, which may have history that the snapshot's source had lost.
+func (m *Manifest) salvageHistory(ctx context.Context, directory, scratchDirectory string, state *statemachine.Ledger, startStage StartStage) error {
+	prefix, err := m.readPrefix(directory)
+	if err != nil {
 		return err
-	})
-}
-
-// rebuildModelSegments writes the segments of models that the state of a snapshot refers to, unless one of their models is lost.
-// models must be sorted by study and version.
-func (m *Manifest) rebuildModelSegments(directory string, state *statemachine.Ledger, models []modelReference) (err error) {
-	for i, first := range models {
-		archivedVersion, _ := state.GetModelArchiveRange(first.studyID)
-		block := models[i:min(i+auditindex.BlockSize, len(models))]
-		last := block[len(block)-1]
-		isWhole := first.version%auditindex.BlockSize == 1 && last.studyID == first.studyID && last.version == first.version+auditindex.BlockSize-1
-		if !isWhole || last.version > archivedVersion || slices.ContainsFunc(block, m.isLost) {
-			continue
-		}
-		var contents [auditindex.BlockSize][]byte
-		for offset, model := range block {
-			if contents[offset], err = readModel(directory, model); err != nil {
-				return err
-			}
-		}
-		if err := state.ArchiveModels(first.studyID, first.version, &contents, last.publishTimeMs); err != nil {
+	}
+	return runWithState(scratchDirectory, prefix.getInitialClusterID(), func(earlier *statemachine.Ledger) error {
+		if _, err := prefix.rebuildState(ctx, directory, filepath.Join(scratchDirectory, replicaCopyName), earlier, startStage); err != nil {
 			return err
 		}
-	}
-	return nil
+		return state.SalvageHistory(ctx, earlier, m.Snapshot.LostSegments)
+	})
 }

@@ -108,7 +108,7 @@ func (r *repairer) repairStateSegments(ctx context.Context, startStage StartStag
 	return runWithState(r.directory, r.getInitialClusterID(), func(state *statemachine.Ledger) error {
 		_, err := r.rebuildState(ctx, r.directory, filepath.Join(r.directory, replicaCopyName), state, startStage)
 		if err == nil {
-			err = state.AwaitArchival(ctx)
+			err = state.ArchiveCompleteSegments(ctx)
 		}
 		for references := state.ListSegments(); err == nil && len(references) > 0; references = references[1:] {
 			err = r.repairItem(ctx, statemachine.HistoryItem{Hash: references[0].Hash}, func() ([]byte, error) { return state.GetSegmentStore().ReadSegment(references[0]) })

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -77,7 +78,7 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 	}
 	tail := &logTail{committedPosition: origin.state.GetState().Position}
 	advance := startStage("new records", -1)
-	if err := m.addRecords(ctx, directory, origin, min(m.Position, tail.committedPosition), func(*fedfencev1.Record) { advance(1) }); err != nil {
+	if err := m.addCommittedRecords(ctx, directory, origin, tail.committedPosition, func(*fedfencev1.Record) { advance(1) }); err != nil {
 		return err
 	}
 	if err := errors.Join(m.recoverSegments(ctx, directory, origin.fetchSegment), applyTail()); err != nil {
@@ -101,16 +102,38 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
 }
 
+// addCommittedRecords is addRecords for an origin that may be behind the backup. One that ends in a gap narrows it.
+func (m *Manifest) addCommittedRecords(ctx context.Context, directory string, origin source, committedPosition uint64, observe func(*fedfencev1.Record)) error {
+	if committedPosition < m.Snapshot.getPosition() {
+		prefix, err := m.readPrefix(directory)
+		if err != nil {
+			return err
+		}
+		if later := m.Segments[len(prefix.Segments):]; prefix.Position+1 < m.Snapshot.Position {
+			err = prefix.addCommittedRecords(ctx, directory, origin, committedPosition, observe)
+			m.Segments, m.Snapshot.Previous = slices.Concat(prefix.Segments, later), prefix.Snapshot
+			return err
+		}
+	}
+	return m.addRecords(ctx, directory, origin, min(m.Position, committedPosition), observe)
+}
+
 // openReplicaCopy also returns the entries beyond the stored commit index, which it has not applied.
 func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, []*peerv1.LogEntry, error) {
+	var linkErr error
 	skipUnused := vfs.CloneSkip(func(path string) bool {
-		return path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
+		isUnused := path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
 			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
-			path == filepath.Join(config.DataDirectory, durable.LostAndFoundName) ||
+			filepath.Base(path) == durable.LostAndFoundName ||
 			filepath.Base(path) == lockName // Closing any descriptor of a file releases its lock.
+		// Clone omits a symbolic link without a target, whose volume may only be unmounted.
+		if _, err := os.Stat(path); !isUnused {
+			linkErr = errors.Join(linkErr, err)
+		}
+		return isUnused
 	})
-	if _, err := vfs.Clone(vfs.Default, vfs.Default, config.DataDirectory, directory, skipUnused); err != nil {
-		return nil, nil, err
+	if _, err := vfs.Clone(vfs.Default, vfs.Default, config.DataDirectory, directory, skipUnused); err != nil || linkErr != nil {
+		return nil, nil, errors.Join(err, linkErr)
 	}
 	copied, log, err := storage.Open(storage.Options{
 		FS: vfs.Default, Directory: directory, Name: config.Name, Cluster: config.Cluster.ID, GetFileID: raftlog.GetSystemFileID, Logger: config.Logger,

@@ -79,8 +79,8 @@ func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
 	models, err := r.rebuildState(ctx, r.directory, config.DataDirectory, state, r.startStage)
-	if err == nil && r.Snapshot != nil {
-		err = r.rebuildModelSegments(r.directory, state, models)
+	if err == nil {
+		err = state.DeleteModelReferences()
 	}
 	if err != nil {
 		return err

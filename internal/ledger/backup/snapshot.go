@@ -32,6 +32,8 @@ type Snapshot struct {
 	IndexHash string `json:"index_sha256"`
 	// LostSegments are those of the state that no source had.
 	LostSegments []segment.Reference `json:"lost_segments,omitempty"`
+	// Previous is the snapshot before the gap, if any. Its state may have rows of LostSegments.
+	Previous *Snapshot `json:"previous,omitempty"`
 }
 
 // snapshotIndex has what a scan of the missing records would have found.
@@ -88,6 +90,21 @@ func (m *Manifest) CountLostSegments() int {
 		return 0
 	}
 	return len(m.Snapshot.LostSegments)
+}
+
+// readPrefix returns the part of the backup that precedes the gap before m.Snapshot, which must not be nil.
+func (m *Manifest) readPrefix(directory string) (*Manifest, error) {
+	prefix := &Manifest{Cluster: m.Cluster, Snapshot: m.Snapshot.Previous}
+	prefix.Segments = slices.DeleteFunc(slices.Clone(m.Segments), func(s Segment) bool { return s.FirstPosition >= m.Snapshot.Position })
+	if len(prefix.Segments) == 0 {
+		return prefix, nil
+	}
+	last := prefix.Segments[len(prefix.Segments)-1]
+	prefix.Position = last.FirstPosition - 1
+	return prefix, scanSegment(last.getPath(directory), last.Hash, func(batch []*fedfencev1.Record) error {
+		prefix.Position += uint64(len(batch))
+		return nil
+	})
 }
 
 // getPosition returns 0 for nil.
@@ -147,7 +164,7 @@ func (s *Snapshot) verifyFiles(ctx context.Context, directory string) error {
 		return nil
 	}
 	_, err := s.verifyState(directory)
-	return cmp.Or(err, s.forEachSegment(ctx, directory, func(segment.Reference, []byte) error { return nil }))
+	return cmp.Or(err, s.forEachSegment(ctx, directory, func(segment.Reference, []byte) error { return nil }), s.Previous.verifyFiles(ctx, directory))
 }
 
 func (s *Snapshot) importState(directory string, state *statemachine.Ledger) error {

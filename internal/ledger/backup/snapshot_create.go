@@ -20,7 +20,7 @@ import (
 
 // addSnapshot continues the backup at the current state of origin, which has lost some of the records before it.
 func (m *Manifest) addSnapshot(ctx context.Context, directory string, origin source) (err error) {
-	snapshot, path := new(Snapshot), getSnapshotPath(directory, "download")
+	snapshot, path := &Snapshot{Previous: m.Snapshot}, getSnapshotPath(directory, "download")
 	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
 	}
@@ -151,6 +151,6 @@ func (m *Manifest) recoverSegments(ctx context.Context, directory string, fetch 
 		return err
 	}
 	// A segment of versions names further models.
-	m.Snapshot = &Snapshot{StateHash: m.Snapshot.StateHash}
+	m.Snapshot = &Snapshot{StateHash: m.Snapshot.StateHash, Previous: m.Snapshot.Previous}
 	return runWithState(directory, m.Cluster.ID, func(state *statemachine.Ledger) error { return m.Snapshot.completeFiles(ctx, directory, state, fetch) })
 }

@@ -88,10 +88,15 @@ func (s *Store) listCommittedModels(study *fedfencev1.Study, firstNumber uint64,
 	return models, nil
 }
 
+func (s *Store) isLostSegmentError(err error) bool {
+	missing, isMissing := errors.AsType[*segment.MissingError](err)
+	return isMissing && s.config.IsSegmentLost != nil && s.config.IsSegmentLost(missing.Reference)
+}
+
 // listKnownModels is listCommittedModels without the versions of a lost segment. Their hashes are unknown, so no repair can fetch them.
 func (s *Store) listKnownModels(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
 	models, err := s.listCommittedModels(study, firstNumber, limit)
-	if missing, isMissing := errors.AsType[*segment.MissingError](err); !isMissing || s.config.IsSegmentLost == nil || !s.config.IsSegmentLost(missing.Reference) {
+	if !s.isLostSegmentError(err) {
 		return models, err
 	}
 	if limit == 1 {

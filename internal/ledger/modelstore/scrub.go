@@ -76,7 +76,9 @@ func (s *Store) selectScrubbedObjects(passInterval time.Duration) (cursors []scr
 
 func (s *Store) scrubObject(ctx context.Context, cursor scrubCursor, checkInterval time.Duration) error {
 	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
-	if err != nil {
+	if s.isLostSegmentError(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if _, err := s.config.FS.Stat(model.path); err != nil {

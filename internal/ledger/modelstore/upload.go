@@ -32,6 +32,9 @@ func (s *Store) uploadStudy(ctx context.Context, study *fedfencev1.Study) (first
 	// visitVersion reports whether a cursor may pass the version.
 	visitVersion := func(number uint64, isEvicted bool) bool {
 		model, err := s.getCommittedModel(study.GetId(), number)
+		if s.isLostSegmentError(err) {
+			return true // After a repair of the segment, ScrubObjects has the model uploaded.
+		}
 		if firstErr = cmp.Or(firstErr, err); err != nil || errors.Is(firstErr, objectstore.ErrUnreachable) || isEvicted && s.needsLocalCopy(model) {
 			return false
 		}

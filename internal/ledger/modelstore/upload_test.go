@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 func TestModelIsDeletedOnlyAfterVerification(t *testing.T) {
@@ -69,4 +70,19 @@ func TestOneFailingObjectBlocksNoOtherModel(t *testing.T) {
 	require.NoError(t, f.UploadModels(t.Context()))
 	_, err := objects.ReadObject(t.Context(), sha256.Sum256([]byte("head")))
 	require.NoError(t, err)
+}
+
+func TestUploadAndScrubPassALostSegmentOfVersions(t *testing.T) {
+	f, _ := newCopyFixture(t)
+	objects := new(objectstoretest.MemoryStore)
+	f.config.Objects, f.config.Ledger = objects, gapLedger{f.ledger}
+	require.ErrorAs(t, f.UploadModels(t.Context()), new(*segment.MissingError))
+	f.config.IsSegmentLost = func(segment.Reference) bool { return true }
+	require.NoError(t, f.UploadModels(t.Context()))
+	_, err := objects.ReadObject(t.Context(), sha256.Sum256([]byte("head")))
+	require.NoError(t, err)
+	for range 3 {
+		require.NoError(t, f.ScrubObjects(t.Context(), time.Hour))
+	}
+	f.requireFiles("first", "head")
 }

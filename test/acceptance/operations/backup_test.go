@@ -53,7 +53,7 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 		{"models/*/*", flipBit, "the model of study 1, version 0, does not match its hash"},
 		{"models/*/*", nil, "backup lacks the model of study 1, version 0"},
 		{"manifest.json", nil, "holds no complete backup"},
-		{"manifest.json", replaceText(`"format_version": 1`, `"format_version": 2`), "has format_version 2, expected 1"},
+		{"manifest.json", replaceText(`"format_version": 2`, `"format_version": 3`), "has format_version 3, expected 2"},
 		{"manifest.json", replaceText(`"position": `, `"position": 1`), "its records end at position"},
 	} {
 		damaged, target := t.TempDir(), t.TempDir()

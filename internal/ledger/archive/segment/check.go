@@ -9,7 +9,7 @@ import (
 // content of the last maxReadBytes. It marks the others for repair.
 func (r *Replicator) CheckFiles(references []Reference, maxReadBytes uint64) {
 	for _, reference := range slices.Backward(references) {
-		if !r.store.hasSegment(reference.Hash) {
+		if !r.store.HasSegment(reference.Hash) {
 			continue
 		}
 		if reference.SizeBytes <= maxReadBytes {

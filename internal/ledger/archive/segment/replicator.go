@@ -78,7 +78,7 @@ func NewReplicator(store *Store, listPeers func() []Source, objects objectstore.
 }
 
 func (r *Replicator) isMissing(reference Reference) bool {
-	return !r.store.hasSegment(reference.Hash) && (!r.isUploaded(reference) || r.objects.IsRetainedLocally(reference.TimeMs))
+	return !r.store.HasSegment(reference.Hash) && (!r.isUploaded(reference) || r.objects.IsRetainedLocally(reference.TimeMs))
 }
 
 // IsLost reports whether a segment is missing, and no source had it at the last attempt that all answered.
@@ -113,7 +113,7 @@ type CopyCounts struct {
 func (r *Replicator) CountCopies(references []Reference) CopyCounts {
 	counts := CopyCounts{Total: uint64(len(references))}
 	for _, reference := range references {
-		if r.store.hasSegment(reference.Hash) {
+		if r.store.HasSegment(reference.Hash) {
 			counts.Local++
 		} else if r.isMissing(reference) {
 			counts.Missing++
@@ -275,7 +275,7 @@ func (r *Replicator) ScrubSegments(references []Reference) (err error) {
 	r.scrubDebtBytes = max(0, r.scrubDebtBytes-scrubBytesPerPass)
 	for skipCount := 0; skipCount < len(references) && r.scrubDebtBytes == 0; skipCount++ {
 		r.scrubIndex = (r.scrubIndex + 1) % len(references)
-		if reference := references[r.scrubIndex]; r.store.hasSegment(reference.Hash) {
+		if reference := references[r.scrubIndex]; r.store.HasSegment(reference.Hash) {
 			r.scrubDebtBytes = int64(reference.SizeBytes)
 			_, err = r.store.ReadSegment(reference)
 		}

@@ -60,7 +60,8 @@ func (s *Store) loadHashes(directory string, hashes *sync.Map, value any) error 
 
 func (s *Store) getPath(hash Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }
 
-func (s *Store) hasSegment(hash Hash) bool {
+// HasSegment reports whether there is a file that no read has found missing or corrupt.
+func (s *Store) HasSegment(hash Hash) bool {
 	_, found := s.present.Load(hash)
 	return found
 }

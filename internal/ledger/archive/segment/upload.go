@@ -104,7 +104,7 @@ func (r *Replicator) checkObject(ctx context.Context, reference Reference, check
 // after any but objectstore.ErrUnreachable.
 func (r *Replicator) UploadSegments(ctx context.Context, references []Reference, now time.Time) (firstErr error) {
 	for _, reference := range references {
-		if !r.store.hasSegment(reference.Hash) {
+		if !r.store.HasSegment(reference.Hash) {
 			continue
 		}
 		isEvictable := false
@@ -120,7 +120,7 @@ func (r *Replicator) UploadSegments(ctx context.Context, references []Reference,
 		}
 	}
 	evicted := selectShuffled(references, func(reference Reference) bool {
-		return r.getObjectState(reference) == plaintextObject && !r.store.hasSegment(reference.Hash)
+		return r.getObjectState(reference) == plaintextObject && !r.store.HasSegment(reference.Hash)
 	})
 	for _, reference := range evicted[:min(len(evicted), encryptionsPerPass)] {
 		// The next pass has another order, so one object that fails blocks no other.
