@@ -1121,9 +1121,12 @@ func (x *Publish) GetContributorEstimate() *CountEstimate {
 
 // RequestQuery sets Study.pending_query. A study has at most one, until its round is published or aborted.
 type RequestQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Query         *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Query   *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// Why the proposing replica refuses the query for the head model. The ledger then rejects
+	// every attempt of the request, so no record has this field. It needs cluster version 3.
+	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1173,13 @@ func (x *RequestQuery) GetQuery() *Query {
 		return x.Query
 	}
 	return nil
+}
+
+func (x *RequestQuery) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 type AbortRound struct {
@@ -2484,10 +2494,11 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0enext_clip_norm\x18  \x01(\x01R\fnextClipNorm\x12\x1d\n" +
 	"\n" +
 	"weight_cap\x18! \x01(\rR\tweightCap\x12M\n" +
-	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"S\n" +
+	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"m\n" +
 	"\fRequestQuery\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
-	"\x05query\x18\x02 \x01(\v2\x12.fedfence.v1.QueryR\x05query\"\x9d\x01\n" +
+	"\x05query\x18\x02 \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x9d\x01\n" +
 	"\n" +
 	"AbortRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +

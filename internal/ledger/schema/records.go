@@ -135,6 +135,9 @@ func RemoveAttemptFields(message *fedfencev1.Command) *fedfencev1.Command {
 	if publish := message.GetPublish(); publish != nil {
 		publish.ModelHolders = nil
 	}
+	if request := message.GetRequestQuery(); request != nil {
+		request.Refusal = ""
+	}
 	return message
 }
 

@@ -186,3 +186,15 @@ func TestAmendmentKeepsTheAdaptedClipNorm(t *testing.T) {
 	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.TargetClippedShare = 2, 0 })
 	require.EqualValues(t, 2, s.getStudy().Config.ClipNorm)
 }
+
+func TestTwoAmendmentsInOneRoundSetTheAdaptedClipNorm(t *testing.T) {
+	s := newScript(t)
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.ReportsClipping, c.TargetClippedShare = 1000, true, 0.5 })
+	publication := s.openVersion(0)
+	publication.command.GetPublish().NextClipNorm = 600
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.TargetClippedShare = 2, 0 })
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.TargetClippedShare = 2, 0.5 })
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.ClipNorm, c.TargetClippedShare, c.CohortSize = 1000, 0.5, 8 })
+	s.commitOperation(publication)
+	require.Equal(t, []float64{2, 8}, []float64{s.getStudy().Config.ClipNorm, float64(s.getStudy().Config.CohortSize)})
+}

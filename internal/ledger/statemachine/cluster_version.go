@@ -66,6 +66,7 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Publish.weight_cap":               signedTermsVersion,
 	"fedfence.v1.RoundCounts.outliers":             signedTermsVersion,
 	"fedfence.v1.Publish.contributor_estimate":     QuotaClusterVersion,
+	"fedfence.v1.RequestQuery.refusal":             QuotaClusterVersion,
 	"fedfence.v1.Publish.charge":                   signedTermsVersion,
 	"fedfence.v1.Publish.max_scale_exponent":       signedTermsVersion,
 	"fedfence.v1.Command.key_authorization":        signedTermsVersion,

@@ -50,7 +50,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_Publish:
 		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
 			t.publishVersion(study, kind.Publish, c.manifest)
-			recordClipping(study, kind.Publish)
+			t.recordClipping(study, kind.Publish)
 			t.endRound(study, roundPublished, kind.Publish.Counts)
 		})
 		t.retireExhausted(kind.Publish.StudyId, c.manifest, record)

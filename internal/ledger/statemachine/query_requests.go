@@ -16,6 +16,8 @@ func (r rules) checkQueryRequest(actor string, request *fedfencev1.RequestQuery)
 	}
 	study := proto.CloneOf(r.getStudy(request.StudyId))
 	switch {
+	case request.Refusal != "":
+		return newRejection(reasonInvalidArgument, "%s", request.Refusal)
 	case consent.IsPublic(study) && study.Terms.ConsentPosition == 0:
 		return newRejection(reasonInvalidArgument, "study %d is from cluster version 1, and its patients have signed no terms: "+
 			"queries need an amendment that they must sign, such as one of the description", study.Id)

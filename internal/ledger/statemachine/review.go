@@ -93,8 +93,11 @@ func (t *transaction) reviewStudy(study *fedfencev1.Study, review *fedfencev1.Re
 		if study.PendingTerms != nil {
 			t.approveTerms(study, review.Editorial, record)
 		}
+		if approved := consent.GetApprovedConfig(study); t.ClusterVersion >= QuotaClusterVersion && consent.KeepsClipNorm(approved, study.PendingConfig) {
+			study.PendingConfig.ClipNorm = approved.ClipNorm
+		}
 		study.NextConfig, study.PendingConfig = cmp.Or(study.PendingConfig, study.NextConfig), nil
-		t.activateConfig(study)
+		activateConfig(study)
 	case decisionReject:
 		if study.PendingTerms, study.PendingConfig = nil, nil; study.ReviewState == reviewPending {
 			study.ReviewState = reviewRejected

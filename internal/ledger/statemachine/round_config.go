@@ -52,11 +52,8 @@ func validateBudget(config *fedfencev1.RoundConfig, terms *fedfencev1.Terms) err
 }
 
 // activateConfig puts the approved configuration and contributor count into effect, unless an open round still needs its own.
-func (t *transaction) activateConfig(study *fedfencev1.Study) {
+func activateConfig(study *fedfencev1.Study) {
 	if study.LastRound.GetState() != roundOpen {
-		if t.ClusterVersion >= QuotaClusterVersion && consent.KeepsClipNorm(study.Config, study.NextConfig) {
-			study.NextConfig.ClipNorm = study.Config.ClipNorm
-		}
 		study.Config, study.NextConfig = consent.GetApprovedConfig(study), nil
 		study.Config.MinContributorCount = cmp.Or(study.Terms.MinContributorCount, study.Config.MinContributorCount)
 	}

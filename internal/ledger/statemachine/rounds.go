@@ -116,7 +116,7 @@ func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundSt
 	if round.Query.GetPersistent() && state != roundAborted {
 		study.InitialQuery = nil
 	}
-	t.activateConfig(study)
+	activateConfig(study)
 	study.PrivacyBudgetsSpent = t.areBudgetsSpent(study)
 }
 
@@ -159,7 +159,12 @@ func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint6
 }
 
 // recordClipping follows publishVersion, so that the version keeps the clip norm of its round.
-func recordClipping(study *fedfencev1.Study, publish *fedfencev1.Publish) {
+func (t *transaction) recordClipping(study *fedfencev1.Study, publish *fedfencev1.Publish) {
 	study.LastRound.ClippedShare = publish.ClippedShare
-	study.Config.ClipNorm = cmp.Or(publish.NextClipNorm, study.Config.ClipNorm)
+	adapted := cmp.Or(publish.NextClipNorm, study.Config.ClipNorm)
+	// Amendments during the round have copied its clip norm, unless one of them set another.
+	if next := study.NextConfig; t.ClusterVersion >= QuotaClusterVersion && consent.KeepsClipNorm(study.Config, next) && next.ClipNorm == study.Config.ClipNorm {
+		next.ClipNorm = adapted
+	}
+	study.Config.ClipNorm = adapted
 }

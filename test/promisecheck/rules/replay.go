@@ -245,7 +245,11 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 	}
 	c.checkEstimate(round, version)
 	round.ContributorEstimate = publish.GetContributorEstimate()
-	round.ClippedShare, s.Config.ClipNorm = publish.GetClippedShare(), cmp.Or(publish.GetNextClipNorm(), s.GetConfig().GetClipNorm())
+	round.ClippedShare = publish.GetClippedShare()
+	// An amendment during the round may have ended the adaptation, or set another clip norm.
+	if s.GetConfig().GetTargetClippedShare() > 0 && s.GetConfig().GetClipNorm() == config.GetClipNorm() {
+		s.Config.ClipNorm = cmp.Or(publish.GetNextClipNorm(), config.GetClipNorm())
+	}
 	c.payContributors(s, round, len(indexes))
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
