@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -52,6 +53,10 @@ func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Term
 // would reveal when its records changed. Without criteria, a device may still wait for its first record.
 func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Terms) (isEligible bool, err error) {
 	study, grant := mandate.Grant.Study, fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
+	// A device of 1f132b5 has stored that no record has a quoted code, so that decision does not count.
+	if slices.ContainsFunc(signed.Criteria, func(c protocol.Criterion) bool { return c.GetComparedValue() != c.Value }) {
+		grant += "/codes"
+	}
 	if stored, err := p.Patient.getSpending(study); err != nil || stored.EvaluatedGrant == grant {
 		return stored.IsEligible, err
 	}

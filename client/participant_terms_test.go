@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -181,4 +182,45 @@ func TestPrivateStudyGetsZerosFromATrainerThatHangsOrPanics(t *testing.T) {
 		require.True(t, outcome.Uploaded)
 		require.Equal(t, make([]byte, 4), outcome.Upload.Payload)
 	}
+}
+
+func TestUnchangedParametersWithoutAWeightAreNotUploaded(t *testing.T) {
+	for _, test := range []struct {
+		change   float32
+		weight   uint32
+		expected error
+	}{{0, 0, client.ErrNoExamples}, {0, 1, nil}, {0.5, 0, nil}} {
+		p := newTestParticipant(t, func(_ context.Context, task *client.TrainingTask[string]) (client.Update, error) {
+			task.Parameters[0] += test.change
+			return client.Update{Parameters: task.Parameters, Weight: test.weight}, nil
+		})
+		outcome, err := p.Participate(t.Context())
+		require.ErrorIs(t, err, test.expected)
+		require.Equal(t, test.expected == nil, outcome.Uploaded)
+	}
+}
+
+func TestEarlierReleaseDoesNotDecideEligibilityForAQuotedCode(t *testing.T) {
+	t.Parallel()
+	p, _ := newPrivateParticipant(t, trainConstant)
+	terms := newPrivateTerms()
+	terms.Criteria = []protocol.Criterion{{Column: "dx", Operator: "=", Value: `"345.10"`}}
+	p.grant.Terms.Document = p.mock.setRoundTerms(t, terms)
+	mustSucceed(p.Patient.Grant(t.Context(), p.grant))
+	var stored client.Spending
+	p.Patient.PersistSpendingWith(func(_ string, update func(*client.Spending)) error {
+		update(&stored)
+		return nil
+	})
+	isEligible := false
+	p.IsEligible = func(*protocol.Terms) (bool, error) { return isEligible, nil }
+	restarted, upgraded := p.Participant, p.Participant
+	require.ErrorIs(t, p.Run(t.Context()), client.ErrNotEligible)
+	isEligible = true
+	_, err := restarted.Participate(t.Context())
+	require.ErrorIs(t, err, client.ErrNotEligible)
+
+	stored.EvaluatedGrant = strings.TrimSuffix(stored.EvaluatedGrant, "/codes") // As 1f132b5 stores it.
+	_, err = upgraded.Participate(t.Context())
+	require.NoError(t, err)
 }

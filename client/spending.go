@@ -20,7 +20,8 @@ type Spending struct {
 	// Unrecorded is the part of Spent that the ledger of Cluster lost in restores from backups.
 	Unrecorded uint64             `json:"unrecorded"`
 	Cluster    protocol.ClusterID `json:"cluster_id"`
-	// EvaluatedGrant is the latest grant for which the device has decided IsEligible, as CLUSTER_ID/POSITION.
+	// EvaluatedGrant is the latest grant for which the device has decided IsEligible, as CLUSTER_ID/POSITION,
+	// followed by /codes if a criterion has a quoted code.
 	EvaluatedGrant string `json:"evaluated_grant"`
 	IsEligible     bool   `json:"eligible"`
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// ErrNoExamples means that a Trainer returned an Update that is empty: its Weight and its Delta are 0.
+// ErrNoExamples means that a Trainer returned an Update that is empty: its Weight is 0, and it changes no parameter.
 var ErrNoExamples = errors.New("trainer had no examples")
 
 // TrainingTask is a Trainer's input. F is the type of one data field's values.
@@ -153,27 +153,36 @@ func (t *turn[F]) buildTask(
 func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F] {
 	return func(ctx context.Context, task *TrainingTask[F], model *tensor.Model) (*protocol.Upload, error) {
 		update, err := trainer.Train(ctx, task)
+		if err == nil && update.Weight == 0 {
+			update.Delta, err = update.computeDelta(model)
+		}
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("train: %w", err)
-		case update.Parameters != nil:
 		case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
 			return nil, ErrNoExamples
-		case len(update.Delta) != int(selection.ParameterCount):
+		case update.Parameters == nil && len(update.Delta) != int(selection.ParameterCount):
 			return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
 		}
 		return selection.EncodeUpdate(model, update)
 	}
 }
 
+func (u Update) computeDelta(model *tensor.Model) ([]float32, error) {
+	switch {
+	case u.Parameters == nil:
+		return u.Delta, nil
+	case len(u.Parameters) != len(model.Parameters):
+		return nil, fmt.Errorf("trainer returned %d parameters, expected %d", len(u.Parameters), len(model.Parameters))
+	}
+	return model.SubtractParameters(u.Parameters), nil
+}
+
 // EncodeUpdate clips and quantizes an update of the assigned model, and returns its unsigned upload.
 func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *protocol.Upload, err error) {
 	upload = s.NewUpload(max(1, min(update.Weight, s.MaxWeight)), nil)
-	if update.Parameters != nil {
-		if len(update.Parameters) != len(model.Parameters) {
-			return nil, fmt.Errorf("trainer returned %d parameters, expected %d", len(update.Parameters), len(model.Parameters))
-		}
-		update.Delta = model.SubtractParameters(update.Parameters)
+	if update.Delta, err = update.computeDelta(model); err != nil {
+		return nil, err
 	}
 	if s.HasClippingIndicator {
 		upload.Payload, err = model.EncodeUpdateWithIndicator(update.Delta, s.ClipNorm)

@@ -54,7 +54,27 @@ func (c Criterion) MatchesLocalCell(cell, decimalSeparator string) bool {
 			return c.Operator == "="
 		}
 	}
-	return cells.CompareValue(cell, c.Operator, c.Value, decimalSeparator)
+	return cells.CompareValue(cell, c.Operator, c.GetComparedValue(), decimalSeparator)
+}
+
+// QuoteCode puts double quotes into the Value of = with a code such as 345.10, and returns any other criterion as it is.
+// A device of 1f132b5 would also select 345.1. With the quotes it selects no record, and can still parse the terms and revoke.
+func (c Criterion) QuoteCode() Criterion {
+	if c.Operator == "=" && c.MayBeCode() {
+		return Criterion{Column: c.Column, Operator: c.Operator, Value: `"` + c.Value + `"`}
+	}
+	return c
+}
+
+// GetComparedValue returns Value without the quotes of QuoteCode.
+func (c Criterion) GetComparedValue() string {
+	if !strings.HasPrefix(c.Value, `"`) {
+		return c.Value
+	}
+	if code := (Criterion{Operator: c.Operator, Value: strings.Trim(c.Value, `"`)}); code.QuoteCode().Value == c.Value {
+		return code.Value
+	}
+	return c.Value
 }
 
 // NewCodeCriterion returns the criterion with which terms declare that column holds codes, which are compared exactly.

@@ -35,7 +35,8 @@ type Criterion struct {
 	Column string `json:"column"`
 	// Operator is one of = != < <= > >=. The last four require a decimal Value.
 	Operator string `json:"operator"`
-	Value    string `json:"value"`
+	// Value may have the quotes of QuoteCode.
+	Value string `json:"value"`
 	// IsNumeric makes a Value such as 2.5 equal to the cell 2.50. It is not encoded: ParseTerms sets it unless
 	// the terms have NewCodeCriterion for the column.
 	IsNumeric bool `json:"is_numeric,omitempty"`

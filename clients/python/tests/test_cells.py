@@ -66,3 +66,10 @@ def test_boolean_is_a_number_or_its_own_category():
 def test_number_with_a_unit_is_an_error_and_not_ineligible(cell):
     with pytest.raises(InvalidDataError):
         meets_criterion(cell, ">=", "40")
+
+
+@pytest.mark.parametrize(("code", "other_code"), [("345.10", "345.1"), ("345.1", "345.10"), ("01882", "1882")])
+def test_quoted_code_is_compared_exactly(code, other_code):
+    terms = Terms(b"", Scope("research", frozenset({"dx"}), 0, "USD"), {}, (("dx", "=", f'"{code}"'),), 1, None, {})
+    assert terms.meets_criteria({"dx": code})
+    assert not terms.meets_criteria({"dx": other_code})

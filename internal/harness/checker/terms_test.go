@@ -64,3 +64,25 @@ func TestNoiseBelowTheScaleOfItsChargeIsCaught(t *testing.T) {
 		require.Equal(t, expectedCount, c.violationCount)
 	}
 }
+
+func TestCriterionThatBecomesExactNeedsNewSignatures(t *testing.T) {
+	parseCriteria := func(description string, criteria ...protocol.Criterion) *terms {
+		source := protocol.NewScopeTerms(protocol.Scope{Purpose: "research", Fields: []string{"dose"}, Currency: "USD"}, "Title", description, 1)
+		source.Criteria = criteria
+		document, err := source.Marshal()
+		require.NoError(t, err)
+		parsed, ok := parseTerms(document)
+		require.True(t, ok)
+		return parsed
+	}
+	const description, labeled = "Description", "Description\n\ndose: Dose"
+	for text, isQuoted := range map[string]bool{"dose != 2.5": false, "dose = 02": true, "dose != 2": false, "dose = 2": false, "dose > 2.5": false, "dose = high": false} {
+		criterion, err := protocol.ParseCriterion(text)
+		require.NoError(t, err)
+		signed := parseCriteria(description, criterion)
+		require.True(t, signed.keepsConsent(signed, false), text)
+		require.True(t, signed.keepsConsent(parseCriteria(labeled, criterion), true), text)
+		require.False(t, signed.keepsConsent(parseCriteria(labeled, criterion, protocol.NewCodeCriterion("dose")), true), text)
+		require.Equal(t, !isQuoted, signed.keepsConsent(parseCriteria(labeled, criterion.QuoteCode()), true), text)
+	}
+}

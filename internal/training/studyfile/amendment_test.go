@@ -86,3 +86,14 @@ func TestAmendmentKeepsTheMeaningOfAnUnchangedCriterion(t *testing.T) {
 		require.False(t, amendTerms(t, signed, "eligibility: "+criteria).Criteria[0].IsNumeric, criteria)
 	}
 }
+
+func TestAmendmentQuotesOnlyAChangedOrDeclaredCode(t *testing.T) {
+	signed := loadTerms(t)
+	signed.Criteria = []protocol.Criterion{{Column: "dose", Operator: "=", Value: "2.5", IsNumeric: true}}
+	require.Equal(t, signed, amendTerms(t, signed, "eligibility: [dose = 2.5]"))
+	for _, criteria := range []string{"[dose = 2.6]", "[dose = 2.5, dose != ∅]"} {
+		exact := amendTerms(t, signed, "eligibility: "+criteria)
+		require.Contains(t, exact.Criteria[len(exact.Criteria)-1].Value, `"`, criteria)
+		require.Equal(t, exact, amendTerms(t, exact, "eligibility: "+criteria))
+	}
+}

@@ -125,11 +125,20 @@ func (d termsDefinition) buildCriteria(spec *train.Spec, signed []protocol.Crite
 		}
 		criteria = append(criteria, criterion)
 	}
-	for _, criterion := range criteria {
-		// A criterion that patients signed as a comparison of numbers keeps that meaning.
+	// A criterion that patients signed as a comparison of numbers keeps that meaning, unless its column is declared to hold codes.
+	isSignedAsNumeric := func(criterion protocol.Criterion) bool {
 		criterion.IsNumeric = true
-		if codes := protocol.NewCodeCriterion(criterion.Column); criterion.MayBeCode() && !slices.Contains(signed, criterion) && !slices.Contains(criteria, codes) {
+		return slices.Contains(signed, criterion)
+	}
+	for _, criterion := range criteria {
+		codes := protocol.NewCodeCriterion(criterion.Column)
+		if criterion.Operator == "!=" && criterion.MayBeCode() && !isSignedAsNumeric(criterion) && !slices.Contains(criteria, codes) {
 			criteria = append(criteria, codes)
+		}
+	}
+	for i, criterion := range criteria {
+		if !isSignedAsNumeric(criterion) || slices.Contains(criteria, protocol.NewCodeCriterion(criterion.Column)) {
+			criteria[i] = criterion.QuoteCode()
 		}
 	}
 	return criteria, nil
@@ -184,7 +193,9 @@ func (d termsDefinition) buildTexts(title string, terms *protocol.Terms) ([]prot
 	texts := []protocol.Text{d.Text.buildText(cmp.Or(d.Language, protocol.UndeterminedLanguage), title)}
 	for _, language := range slices.Sorted(maps.Keys(d.Translations)) {
 		text := d.Translations[language].Text.buildText(language, d.Translations[language].Title)
-		isMissing := map[string]bool{"title": text.Title == "", "description": text.Description == "", "purpose_label": text.PurposeLabel == ""}
+		isMissing := map[string]bool{
+			"title": text.Title == "", "description": cells.CleanText(d.Translations[language].Text.Description) == "", "purpose_label": text.PurposeLabel == "",
+		}
 		for _, criterion := range terms.Criteria {
 			isMissing["column_labels."+criterion.Column] = cleanLabels(d.Translations[language].Text.ColumnLabels)[criterion.Column] == ""
 		}

@@ -153,11 +153,34 @@ func TestColumnLabelsAndCodesKeepTheReleasedTermsFormat(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(document), "fedfence/terms/1")
 	require.Equal(t, "Trains on your nights.\n\nage: Age in years\ndx: Diagnosis", terms.Texts[0].Description)
-	require.Equal(t, protocol.NewCodeCriterion("dx"), terms.Criteria[1])
+	require.Equal(t, `dx = "345.10"`, terms.Criteria[1].String())
 
 	spec, err := train.Definition{Architecture: "linear", Label: "y > 0", Ranges: map[string][]float64{"age": {0, 100}}}.BuildSpec("")
 	require.NoError(t, err)
 	table, err := spec.LoadRecords([]string{"age", "dx", "y"}, [][]string{{"50", "345.1", "0"}, {"60", "345.10", "1"}}, terms.Criteria)
 	require.NoError(t, err)
 	require.Equal(t, []float32{60}, table.ReadField("age")["age"])
+}
+
+func TestColumnLabelsDoNotReplaceATranslatedDescription(t *testing.T) {
+	const keys = `  eligibility: [age >= 40]
+  language: en
+  translations:
+    vi: {title: Ngủ, purpose_label: Nghiên cứu, field_labels: {motion: Cử động, pulse: Mạch}, column_labels: {age: Tuổi}}
+schedule:`
+	path, _ := writeStudy(t, strings.Replace(validDefinition, "schedule:", keys, 1))
+	_, err := loadRequest(path)
+	require.ErrorContains(t, err, "translations.vi: required keys are missing, empty or 0: description")
+}
+
+// Devices of 1f132b5 compare any two numbers by value, and all else as text.
+func TestRequiredCodeIsNoNumberToAReleasedDevice(t *testing.T) {
+	for code, otherCode := range map[string]string{"345.10": "345.1", "345.1": "345.10", "01882": "1882"} {
+		criteria := loadTerms(t, "schedule:", "  eligibility: [dx = "+code+"]\nschedule:").Criteria
+		_, isNumber := protocol.ParseCellNumber(criteria[len(criteria)-1].Value)
+		require.False(t, isNumber, code)
+		require.Len(t, criteria, 1)
+		require.True(t, criteria[0].MatchesCell(code))
+		require.False(t, criteria[0].MatchesCell(otherCode))
+	}
 }

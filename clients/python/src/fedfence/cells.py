@@ -84,6 +84,12 @@ def may_be_code(comparison: str, value: str) -> bool:
     return (comparison == "!=" or (comparison == "=" and not is_integer)) and parse_number(value) is not None
 
 
+def get_compared_value(comparison: str, value: str) -> str:
+    """Return `value` without the double quotes that terms have around a code that a record must equal."""
+    code = value[1:-1]
+    return code if comparison == "=" and value == f'"{code}"' and may_be_code(comparison, code) else value
+
+
 def meets_criterion(
     cell: Any, comparison: str, value: str, decimal_separator: str = ".", *, is_numeric: bool = False
 ) -> bool:
@@ -102,6 +108,7 @@ def meets_criterion(
         return number is not None and bool(_ORDERINGS[comparison](number, float(value)))
     if is_numeric and may_be_code(comparison, value) and number == parse_number(value):
         return comparison == "="
+    value = get_compared_value(comparison, value)
     if isinstance(cell, str) and _WHOLE_NUMBER_PATTERN.fullmatch(value):
         cell = _remove_grouping(_normalize_value(cell), decimal_separator)
     spellings = [cell, _replace_decimal_comma(cell)] if decimal_separator == "," else [cell]

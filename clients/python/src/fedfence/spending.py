@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from fedfence.cells import get_compared_value
 from fedfence.client import Client
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
@@ -44,7 +45,7 @@ class _Spending:
     # The part of `spent` that the ledger of `cluster_id` lost in restores from backups.
     unrecorded: int = 0
     cluster_id: str = bytes(ID_SIZE).hex()
-    # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION.
+    # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION or CLUSTER_ID/POSITION/codes.
     evaluated_grant: str = ""
     eligible: bool = False
 
@@ -67,6 +68,9 @@ class SpendingFile:
         Without criteria, a device may still wait for its first record.
         """
         grant = f"{self._client.cluster_id.hex()}/{mandate.position}"
+        # A device of 1f132b5 has stored that no record has a quoted code, so that decision does not count.
+        if any(get_compared_value(comparison, value) != value for _, comparison, value in terms.criteria):
+            grant += "/codes"
         with self._update_spending(mandate) as spending:
             if spending.evaluated_grant == grant:
                 return spending.eligible

@@ -1,0 +1,9 @@
+# Devices of 1f132b5 read `01882` under the criterion `dx = 1882`
+
+- **Status:** open
+- **Found by:** a model, while it fixed `previous-devices-read-other-code`.
+- **Symptom:** such a device uses records that a current one excludes.
+- **Cause:** it compares any two numbers by value.
+- **Fix:** none but upgrading the device. Quotes, as for `345.10`, would exclude all such devices from every new study with a criterion such as `smoker = 1`.
+- **Test:** the case of this name, which needs the program of 1f132b5.
+- **Cost:** none.
