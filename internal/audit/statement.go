@@ -108,13 +108,22 @@ func (s *Statement) AddTotal(study *fedfencev1.Study, version *fedfencev1.Versio
 	if !s.IsInPeriod(version.GetPublishTimeMs()) {
 		return
 	}
-	index := slices.IndexFunc(s.totals, func(line *StatementLine) bool { return line.Currency == terms.Currency })
+	count := uint64(version.GetContributorCount())
+	s.addToTotals(StatementLine{
+		StudyID: study.GetId(), StudyName: study.GetName(), StudyTitle: study.GetTitle(),
+		ContributionCount: count, Amount: count * terms.Compensation, Currency: terms.Currency,
+	})
+}
+
+func (s *Statement) addToTotals(line StatementLine) {
+	index := slices.IndexFunc(s.totals, func(total *StatementLine) bool { return total.Currency == line.Currency })
 	if index < 0 {
-		index = len(s.totals)
-		s.totals = append(s.totals, &StatementLine{StudyID: study.GetId(), StudyName: study.GetName(), StudyTitle: study.GetTitle(), Currency: terms.Currency})
+		line.MandateIndex = nil
+		s.totals = append(s.totals, &line)
+		return
 	}
-	s.totals[index].ContributionCount += uint64(version.GetContributorCount())
-	s.totals[index].Amount += uint64(version.GetContributorCount()) * terms.Compensation
+	s.totals[index].ContributionCount += line.ContributionCount
+	s.totals[index].Amount += line.Amount
 }
 
 // AddAudit credits the contributions in a patient's complete audit.
@@ -140,11 +149,20 @@ func (s *Statement) NameStudies(studies ...*fedfencev1.Study) {
 	}
 }
 
-// ListLines returns the lines in order of patient, study and mandate.
+// ListLines returns the lines in order of patient, study and mandate. If any version lacked its manifest,
+// as some do among replicas of two releases, it returns only totals, because each mandate's line would be too low.
 func (s *Statement) ListLines() []*StatementLine {
-	return append(slices.SortedFunc(maps.Values(s.lines), func(x, y *StatementLine) int {
+	lines := slices.SortedFunc(maps.Values(s.lines), func(x, y *StatementLine) int {
 		return cmp.Or(cmp.Compare(x.PatientID, y.PatientID), cmp.Compare(x.StudyID, y.StudyID), cmp.Compare(*x.MandateIndex, *y.MandateIndex))
-	}), s.totals...)
+	})
+	if len(s.totals) == 0 {
+		return lines
+	}
+	for _, line := range lines {
+		s.addToTotals(*line)
+	}
+	clear(s.lines)
+	return s.totals
 }
 
 // WriteCSV writes a header and the lines. A byte order mark precedes them unless they are ASCII, which every program reads alike.

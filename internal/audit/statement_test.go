@@ -7,7 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestStatementsSumToTheManifests(t *testing.T) {
@@ -79,4 +83,18 @@ func TestOpenPeriodEndsWithItsSource(t *testing.T) {
 	statement.AddAudit(f.patients[0].id, panicOnError(f.ledger.GetAudit(t.Context(), f.patients[0].id, 0, 0, nil)))
 	require.Len(t, statement.ListLines(), 1)
 	require.EqualValues(t, 1, statement.ListLines()[0].ContributionCount)
+}
+
+func TestStatementWithAWithheldManifestHasOnlyTotals(t *testing.T) {
+	study, terms := &fedfencev1.Study{Id: 1}, protocol.Scope{Compensation: 5, Currency: "USD"}
+	statement := NewStatement(0, math.MaxInt64)
+	statement.CompleteBeforeMs = 10
+	statement.AddManifest(1, roaring.BitmapOf(0, 1), 1, terms)
+	statement.AddTotal(study, &fedfencev1.Version{PublishTimeMs: 2, ContributorCount: 2}, terms)
+	statement.AddManifest(1, roaring.BitmapOf(2), 3, protocol.Scope{Compensation: 70, Currency: "VND"})
+	for range 2 {
+		require.Equal(t, []*StatementLine{
+			{StudyID: 1, ContributionCount: 4, Amount: 20, Currency: "USD"}, {StudyID: 1, ContributionCount: 1, Amount: 70, Currency: "VND"},
+		}, statement.ListLines())
+	}
 }

@@ -124,8 +124,7 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 			return err
 		}
 		if study.GetCountsWithheld() {
-			return fmt.Errorf("the amounts that study %s has paid would reveal which patients are eligible: "+
-				"'fedfence study show' prints an upper bound, and a reviewer, auditor or operator can print the statement with --credential", study.GetName())
+			return newWithheldAmountsError(study)
 		}
 		rounds, err := exchange.ListRounds(ctx, study.GetId(), 1)
 		if err != nil {
@@ -144,6 +143,10 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 			if err != nil {
 				return err
 			}
+			// The replica that described the study may be of a release that withholds nothing.
+			if version.GetContributorCount() == 0 {
+				return newWithheldAmountsError(study)
+			}
 			if len(version.GetManifest()) == 0 {
 				statement.AddTotal(study, version, consent.ConvertRoundFromProto(round).Scope)
 				continue
@@ -157,6 +160,11 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 		statement.NameStudies(study)
 		return nil
 	})
+}
+
+func newWithheldAmountsError(study *fedfencev1.Study) error {
+	return fmt.Errorf("the amounts that study %s has paid would reveal which patients are eligible: "+
+		"'fedfence study show' prints an upper bound, and a reviewer, auditor or operator can print the statement with --credential", study.GetName())
 }
 
 func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path string) error {
