@@ -6,4 +6,4 @@
 - **Cause:** zeros counted as half clipped, so a lower target had no fixed point.
 - **Fix:** aggregators shrink the indicator of one sign, so that zeros count as the target share. No norm grows, and devices are unchanged. Reporting zeros as unclipped would only have moved the bias to high targets.
 - **Test:** `TestUpdatesOfZerosDoNotMoveTheAdaptedClipNorm`, which fails without the fix.
-- **Cost:** the share's margin grows by 2 × max(target, 1 − target). While aggregators of both releases serve a round, the share is biased for a target other than 0.5.
+- **Cost:** the share's margin grows by 2 × max(target, 1 − target). While aggregators of both releases serve a round, zeros still count as half clipped.

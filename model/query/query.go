@@ -1,7 +1,7 @@
 // Package query defines federated statistics and evaluation: what a researcher asks, the
 // vector with which a device answers, and the estimates that the sum of those vectors gives.
 //
-// The servers only add vectors, and do not import this package. docs/device-protocol.md specifies the vectors.
+// The servers add the vectors of any kind of query. docs/device-protocol.md specifies the vectors.
 package query
 
 import (
@@ -81,6 +81,13 @@ func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, e
 		return nil, fmt.Errorf("query definition has %d values, expected %d", count, valueCount)
 	}
 	return definition, nil
+}
+
+// HasUnlimitedRecordCount reports whether query, which may be nil, has a known definition without a RecordLimit.
+// The first value of an answer is then the number of records that the device reports.
+func HasUnlimitedRecordCount(query *fedfencev1.Query) bool {
+	definition, err := ParseDefinition(query.GetKind(), query.GetDefinition(), int(query.GetValueCount()))
+	return err == nil && !definition.getRecordLimit().isBounded()
 }
 
 // RecordLimit bounds the influence of one device, as a private study requires.

@@ -18,6 +18,7 @@ func TestUpdatesOfZerosDoNotMoveTheAdaptedClipNorm(t *testing.T) {
 		config := &fedfencev1.RoundConfig{ClipNorm: 10, ReportsClipping: true, TargetClippedShare: target}
 		for range 500 {
 			format, updates := NewUpdateFormat(config, 1, 1e10), make([]WeightedUpdate, trainedCount+zeroCount)
+			var shift int64
 			for i := range updates {
 				payload := make([]byte, format.GetPayloadSize())
 				if i < trainedCount {
@@ -25,10 +26,11 @@ func TestUpdatesOfZerosDoNotMoveTheAdaptedClipNorm(t *testing.T) {
 					require.NoError(t, err)
 				}
 				updates[i] = WeightedUpdate{Parts: [][]byte{payload}, Weight: 1}
+				shift += int64(format.ComputeIndicatorShift(updates[i].Parts))
 			}
 			sum := format.NewSum()
 			format.AddBatch(sum, updates)
-			config.ClipNorm = AdaptClipNorm(config, format.EstimateClippedShare(sum, trainedCount+zeroCount))
+			config.ClipNorm = AdaptClipNorm(config, format.EstimateClippedShare(sum, shift, trainedCount+zeroCount))
 			for _, update := range updates {
 				format.AddParts(sum, update.Parts, 0, -1)
 			}

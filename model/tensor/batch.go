@@ -23,7 +23,7 @@ func (f UpdateFormat) addInOnePass(sum Sum, updates []WeightedUpdate) {
 	buffer := windowBuffers.Get().(*windowBuffer)
 	defer windowBuffers.Put(buffer)
 	// Updates with the multiplier 1, as in every private round, are added in int32 first. Fewer than 4 do not repay the widening.
-	readers, usesTotals := make([]payloadReader, 0, MaxBatchLength), len(updates) >= 4 && f.TargetClippedShare == 0
+	readers, usesTotals := make([]payloadReader, 0, MaxBatchLength), len(updates) >= 4
 	for _, update := range updates {
 		readers = append(readers, f.newPayloadReader(update.Parts))
 		usesTotals = usesTotals && update.Weight == 1 && update.ScaleExponent == f.MaxScaleExponent

@@ -57,12 +57,25 @@ func (f UpdateFormat) centerIndicator(indicator int64) int64 {
 	return int64(math.Round(float64(indicator) * factor / max(factor, 1-factor)))
 }
 
-// EstimateClippedShare reads the noisy sum of the indicators.
-func (f UpdateFormat) EstimateClippedShare(sum Sum, contributorCount uint64) *fedfencev1.ClippedShare {
+// ComputeIndicatorShift returns what centerIndicator adds to the indicator of a payload. A Sum
+// does not include it, so that sums mean the same to aggregators of every release.
+func (f UpdateFormat) ComputeIndicatorShift(parts [][]byte) int16 {
+	if f.GetNeutralClippedShare() == 0.5 {
+		return 0
+	}
+	var indicator int64
+	for _, values := range f.iterateValues(parts) {
+		indicator = readQuantized(values, len(values)/quantizedSize-1)
+	}
+	return int16(f.centerIndicator(indicator) - indicator)
+}
+
+// EstimateClippedShare reads the noisy sum of the indicators. indicatorShift is the sum of their ComputeIndicatorShift.
+func (f UpdateFormat) EstimateClippedShare(sum Sum, indicatorShift int64, contributorCount uint64) *fedfencev1.ClippedShare {
 	neutral := f.GetNeutralClippedShare()
 	span := indicatorNormShare * MaxQuantized * float64(contributorCount) / max(neutral, 1-neutral)
 	return &fedfencev1.ClippedShare{
-		Value:  max(0, min(neutral+float64(sum[f.ParameterCount-1])/span, 1)),
+		Value:  max(0, min(neutral+float64(sum[f.ParameterCount-1]+indicatorShift)/span, 1)),
 		Margin: privacy.MarginDeviations * float64(privacy.ComputeSigma(f.Charge)) / span,
 	}
 }

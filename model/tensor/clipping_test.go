@@ -24,7 +24,7 @@ func TestIndicatorsGiveTheClippedShareWithinTheNormBound(t *testing.T) {
 		format.AddUpdate(sum, payload, 0, 1)
 	}
 	require.False(t, format.CheckNorm([]byte{0xff, 0x7f, 0, 1}, 0), "the indicator counts toward the norm")
-	share := format.EstimateClippedShare(sum, 4)
+	share := format.EstimateClippedShare(sum, 0, 4)
 	require.InDeltaSlice(t, []float64{0.25, 0.98}, []float64{share.GetValue(), share.GetMargin()}, 1e-3)
 	file, err = model.ApplyAggregate(sum, 4, format, nil)
 	require.NoError(t, err)

@@ -20,7 +20,7 @@ func (m *Model) ListStatisticScales() (scales []float64) {
 }
 
 // MeasureStatistics returns the largest change of a statistic in a plain or compact payload, in multiples of its scale.
-// scales must have StatisticCount values.
+// It measures the first len(scales) statistics, of at most StatisticCount.
 func (f UpdateFormat) MeasureStatistics(parts [][]byte, scales []float64) (magnitude float64) {
 	digits := make(Sum, digitCount*f.StatisticCount)
 	for index, values := range f.iterateValues(parts) {

@@ -14,7 +14,7 @@ type UpdateFormat struct {
 	// ParameterCount includes the clipping indicator, which is then the last of those values.
 	ParameterCount       int
 	HasClippingIndicator bool
-	// TargetClippedShare, if positive, is the share at which the clipping indicators add up to 0.
+	// TargetClippedShare, if positive, is the share at which the clipping indicators and their shifts add up to 0.
 	TargetClippedShare float64
 	// StatisticCount is the number of values that the norm bound does not apply to.
 	StatisticCount int
@@ -92,10 +92,6 @@ func (f UpdateFormat) addValues(sum Sum, index int, values []byte, scaleExponent
 		weight <<= f.MaxScaleExponent - scaleExponent
 	}
 	sum[index:][:len(values)/quantizedSize].AddUpdate(values, weight)
-	if count := len(values) / quantizedSize; f.TargetClippedShare > 0 && index+count == f.ParameterCount {
-		indicator := readQuantized(values, count-1)
-		sum[f.ParameterCount-1] += weight * (f.centerIndicator(indicator) - indicator)
-	}
 }
 
 // MergeShare adds sign times the sum in an aggregator's reply to sum. An aggregator of cluster

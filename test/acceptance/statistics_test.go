@@ -167,7 +167,7 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			}
 			requireEstimates(t, computePooledStatistics(rows), runCompleteQuery(e, 32, "study", "statistics", limit), privacy != "none")
 			wideStatistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", "--column=age=0:30000", limit)
-			require.Equal(t, query.KindStatistics, wideStatistics.Kind, "released devices parse no other standardization")
+			require.Equal(t, privacy == "none", wideStatistics.Kind == query.KindExactStatistics)
 			clustertest.RequireFailure(t, `discard the means and scales of ["age"]`, e.Directory, "study", "statistics", "heart", "--standardize", "--column=sex")
 			clustertest.RequireFailure(t, "so it has no range", e.Directory, "study", "statistics", "heart", "--column=num=0:4")
 			statistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", limit)

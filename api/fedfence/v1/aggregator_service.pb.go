@@ -755,8 +755,14 @@ type CollectResponse struct {
 	WeightCounts map[uint32]uint32 `protobuf:"bytes,31,rep,name=weight_counts,json=weightCounts,proto3" json:"weight_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// One for each accepted mandate that is not excluded. Empty unless the round trains statistics without privacy.
 	StatisticChanges []*StatisticChange `protobuf:"bytes,32,rep,name=statistic_changes,json=statisticChanges,proto3" json:"statistic_changes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What the sum of the contributors' clipping indicators must change by, so that an update of zeros
+	// counts as target_clipped_share. It is never a difference. An aggregator of 1f132b5 omits it.
+	IndicatorShift *int64 `protobuf:"zigzag64,33,opt,name=indicator_shift,json=indicatorShift,proto3,oneof" json:"indicator_shift,omitempty"`
+	// By mandate index, the positive record count of each accepted answer that is not excluded.
+	// Empty unless the round is a query without privacy and without max_records.
+	RecordCounts  map[uint32]float32 `protobuf:"bytes,34,rep,name=record_counts,json=recordCounts,proto3" json:"record_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
@@ -883,6 +889,20 @@ func (x *CollectResponse) GetWeightCounts() map[uint32]uint32 {
 func (x *CollectResponse) GetStatisticChanges() []*StatisticChange {
 	if x != nil {
 		return x.StatisticChanges
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetIndicatorShift() int64 {
+	if x != nil && x.IndicatorShift != nil {
+		return *x.IndicatorShift
+	}
+	return 0
+}
+
+func (x *CollectResponse) GetRecordCounts() map[uint32]float32 {
+	if x != nil {
+		return x.RecordCounts
 	}
 	return nil
 }
@@ -1194,7 +1214,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
 	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\x12\x1d\n" +
 	"\n" +
-	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xfa\x04\n" +
+	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xd2\x06\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1212,10 +1232,16 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"process_id\x18\v \x01(\x04R\tprocessId\x12\x18\n" +
 	"\aclipped\x18\x1e \x01(\fR\aclipped\x12S\n" +
 	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x12I\n" +
-	"\x11statistic_changes\x18  \x03(\v2\x1c.fedfence.v1.StatisticChangeR\x10statisticChanges\x1a?\n" +
+	"\x11statistic_changes\x18  \x03(\v2\x1c.fedfence.v1.StatisticChangeR\x10statisticChanges\x12,\n" +
+	"\x0findicator_shift\x18! \x01(\x12H\x00R\x0eindicatorShift\x88\x01\x01\x12S\n" +
+	"\rrecord_counts\x18\" \x03(\v2..fedfence.v1.CollectResponse.RecordCountsEntryR\frecordCounts\x1a?\n" +
 	"\x11WeightCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
+	"\x11RecordCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01B\x12\n" +
+	"\x10_indicator_shift\"l\n" +
 	"\x0fStatisticChange\x12#\n" +
 	"\rmandate_index\x18\x01 \x01(\rR\fmandateIndex\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x1c\n" +
@@ -1252,7 +1278,7 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
@@ -1271,6 +1297,7 @@ var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
 	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
 	nil,                          // 16: fedfence.v1.CollectResponse.WeightCountsEntry
+	nil,                          // 17: fedfence.v1.CollectResponse.RecordCountsEntry
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
@@ -1283,22 +1310,23 @@ var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	13, // 7: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
 	16, // 8: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
 	12, // 9: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
-	13, // 10: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 11: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	8,  // 12: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	6,  // 13: fedfence.v1.AggregatorService.PushBookings:input_type -> fedfence.v1.PushBookingsRequest
-	10, // 14: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 15: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 16: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	9,  // 17: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	7,  // 18: fedfence.v1.AggregatorService.PushBookings:output_type -> fedfence.v1.PushBookingsResponse
-	11, // 19: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 20: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 10: fedfence.v1.CollectResponse.record_counts:type_name -> fedfence.v1.CollectResponse.RecordCountsEntry
+	13, // 11: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 12: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	8,  // 13: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	6,  // 14: fedfence.v1.AggregatorService.PushBookings:input_type -> fedfence.v1.PushBookingsRequest
+	10, // 15: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 16: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 17: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	9,  // 18: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	7,  // 19: fedfence.v1.AggregatorService.PushBookings:output_type -> fedfence.v1.PushBookingsResponse
+	11, // 20: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 21: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -1307,13 +1335,14 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_aggregator_service_proto_msgTypes[3].OneofWrappers = []any{}
+	file_fedfence_v1_aggregator_service_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@ import dataclasses
 import math
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -19,9 +18,7 @@ from fedfence import (
     UnavailableError,
     UnsupportedQueryError,
 )
-from fedfence.model import parse_header
 from fedfence.query import parse_query
-from fedfence.standardization import parse_standardization
 
 PRIVATE_TERMS = TERMS | {"privacy": {"epsilon": 100, "max_contributions": 30}}
 RECORDS = {"x": np.array([1.0, 2.0, np.nan, 9.0]), "y": ["a", None, "b", "c"]}
@@ -69,12 +66,16 @@ def test_deviation_is_exact_in_a_wide_range(cluster, patient):
     patient.grant_consent(study)
     records = {"x": range(20, 31), "y": range(-1_000_000_000, -999_999_989)}
     participant = Participant(patient, study, pytest.fail, pytest.fail, read_records=lambda _: records)
-    result = run_query(cluster, study, participant, "statistics", "--column=x=0:1e9", "--column=y=-1e9:0")
+    result = run_query(
+        cluster, study, participant, "statistics", "--column=x=0:1e9", "--column=y=-1e9:0", "--standardize"
+    )
     assert [column["deviation"]["value"] for column in result["columns"]] == pytest.approx([math.sqrt(10)] * 2)
-    # Only the API can make this format persistent.
-    _, metadata, _ = parse_header(Path(cluster.download_version(study, result["version"])["file"]).read_bytes())
-    standardization = parse_standardization({"fedfence.persistent_result": metadata["fedfence.query_result"]})
+    standardization = fedfence.load_standardization(cluster.download_version(study, result["version"])["file"])
     assert list(standardization.values()) == pytest.approx([25, math.sqrt(10), -999_999_995, math.sqrt(10)], rel=1e-12)
+
+    client = SimpleNamespace(evaluate=lambda _, config: (config["scale.y"], 1, {}))
+    evaluation = run_query(cluster, study, Participant.wrap_client(patient, study, client, fields=["x"]), "evaluate")
+    assert evaluation["metrics"][0]["value"] == pytest.approx(math.sqrt(10), rel=1e-12)
 
 
 @pytest.mark.parametrize(
@@ -161,3 +162,23 @@ def test_clamped_metric_stays_in_its_range_without_privacy():
     definition = '{"metrics": [{"name": "loss", "max": 1}, {"name": "recall", "max": 1, "clamped": true}]}'
     values = parse_query("evaluation/2", definition, 5).compute_values(2, {"loss": 9, "recall": 1e5})
     assert values.tolist() == [2, 34, 2, 0, 2]
+
+
+def test_earlier_release_does_not_decide_eligibility_for_a_quoted_code(cluster, patient, tmp_path):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["dx = 345.10"]})
+    patient.grant_consent(study)
+    decisions = []
+
+    def is_eligible(terms):
+        decisions.append(terms.meets_criteria({"dx": "345.1"}))
+        return decisions[-1]
+
+    def count_decisions():
+        with pytest.raises(NotEligibleError):
+            Participant(patient, study, pytest.fail, pytest.fail, is_eligible=is_eligible).run_rounds()
+        return len(decisions)
+
+    assert [count_decisions(), count_decisions()] == [1, 1]
+    (path,) = tmp_path.glob("*.spent")
+    path.write_text(path.read_text().replace("/codes", ""))  # As 1f132b5 stores it.
+    assert count_decisions() == 2

@@ -12,7 +12,11 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 	format, contributorCount := p.aggregate.format, p.aggregate.manifest.GetCardinality()
 	switch {
 	case format.HasClippingIndicator:
-		share := format.EstimateClippedShare(p.aggregate.sum, p.aggregate.getDivisor())
+		shift, isComplete := p.collection.sumIndicatorShifts()
+		if !isComplete {
+			format.TargetClippedShare = 0
+		}
+		share := format.EstimateClippedShare(p.aggregate.sum, shift, p.aggregate.getDivisor())
 		if estimate := p.aggregate.estimate; estimate != nil {
 			// The share's distance from the neutral one has the relative error of the divisor.
 			share.Margin = math.Hypot(share.Margin, (share.Value-format.GetNeutralClippedShare())*float64(estimate.Margin)/float64(estimate.Value))
@@ -26,4 +30,16 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 		clippedCount += partial.clipped.AndCardinality(partial.contributors)
 	}
 	return &fedfencev1.ClippedShare{Value: float64(clippedCount) / float64(contributorCount)}
+}
+
+// sumIndicatorShifts returns 0 and false if an aggregator of 1f132b5 has answered. Whether that one has
+// contributors must not matter, because the margin would reveal it. A reply without a process ID is empty.
+func (c *collection) sumIndicatorShifts() (shift int64, isComplete bool) {
+	for _, p := range c.partials {
+		if p.response.GetProcessId() != 0 && p.response.IndicatorShift == nil {
+			return 0, false
+		}
+		shift += p.response.GetIndicatorShift()
+	}
+	return shift, true
 }

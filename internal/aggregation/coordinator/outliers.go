@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // Without privacy, no fixed bound fits statistics such as a running variance, so the round's own updates set it.
 // An update is an outlier only if it exceeds both limits. See journal/clipping.md.
 const (
-	// maxMagnitudeRatio limits the magnitude of a StatisticChange, in multiples of the round's median.
+	// maxMagnitudeRatio limits the magnitude of a StatisticChange, and the record count of an answer, in multiples of the round's median.
 	maxMagnitudeRatio = 64
 	// maxStatisticInfluence limits that magnitude times the update's share of the total weight.
 	maxStatisticInfluence = 0.25
@@ -23,16 +24,21 @@ const (
 // updateOutliers reports whether the outliers have changed. They depend on no update that lacks consent.
 func (c *collection) updateOutliers() bool {
 	var changes []*fedfencev1.StatisticChange
-	taken := roaring.Or(c.uncovered, c.surplus)
+	taken, recordCounts := roaring.Or(c.uncovered, c.surplus), make(map[uint32]float32)
 	for _, p := range c.partials {
+		for mandate, count := range p.response.GetRecordCounts() {
+			if taken.CheckedAdd(mandate) {
+				recordCounts[mandate] = count
+			}
+		}
 		for _, change := range p.response.GetStatisticChanges() {
 			if taken.CheckedAdd(change.GetMandateIndex()) {
 				changes = append(changes, change)
 			}
 		}
 	}
-	previous := c.outliers
-	c.outliers = findOutliers(changes, tensor.GetMaxWeightShare(c.study.GetConfig()))
+	previous, maxShare := c.outliers, tensor.GetMaxWeightShare(c.study.GetConfig())
+	c.outliers = roaring.Or(findOutliers(changes, maxShare), findRecordCountOutliers(recordCounts, maxShare))
 	return !c.outliers.Equals(previous)
 }
 
@@ -57,6 +63,31 @@ func findOutliers(changes []*fedfencev1.StatisticChange, maxShare float64) *roar
 		share := float64(min(change.GetWeight(), weightCap)) / totalWeight
 		if change.GetMagnitude() > maxMagnitude && share*float64(change.GetMagnitude()) > maxStatisticInfluence {
 			outliers.Add(change.GetMandateIndex())
+		}
+	}
+	return outliers
+}
+
+// findRecordCountOutliers returns the mandates whose count exceeds both maxMagnitudeRatio times the median and
+// maxShare of the total. An answer cannot be capped like a weight, because a result must equal that of whole records.
+func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float64) *roaring.Bitmap {
+	counts, outliers := slices.Sorted(maps.Values(countsByMandate)), roaring.New()
+	var total float64
+	for _, count := range counts {
+		total += float64(count)
+	}
+	// The total leaves out higher outliers, which would otherwise hide a lower one.
+	keptCount := len(counts)
+	for ; keptCount > 0; keptCount-- {
+		highest := counts[keptCount-1]
+		if highest <= maxMagnitudeRatio*counts[len(counts)/2] || float64(highest) <= maxShare*total {
+			break
+		}
+		total -= float64(highest)
+	}
+	for mandate, count := range countsByMandate {
+		if keptCount < len(counts) && count >= counts[keptCount] {
+			outliers.Add(mandate)
 		}
 	}
 	return outliers

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,31 @@ func TestExcludedUpdatesDoNotDecideTheOutliers(t *testing.T) {
 	c.uncovered.Add(2)
 	require.True(t, c.updateOutliers())
 	require.True(t, c.outliers.IsEmpty())
+}
+
+func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
+	for name, test := range map[string]struct {
+		// counts precede typicalCount answers with 10 records.
+		counts       []float32
+		typicalCount int
+		maxShare     float64
+		expected     []uint32
+	}{
+		"dominant":        {[]float32{1e6}, 9, 0.1, []uint32{0}},
+		"hidden by other": {[]float32{1e9, 1e6}, 9, 0.1, []uint32{0, 1}},
+		"within ratio":    {[]float32{640}, 9, 0.1, nil},
+		"small share":     {[]float32{1000}, 999, 0.1, nil},
+		"no majority":     {[]float32{1e6}, 1, 0.1, nil},
+		"turned off":      {[]float32{1e6}, 9, 1, nil},
+	} {
+		c := newCollection(nil, &fedfencev1.Study{Config: &fedfencev1.RoundConfig{MaxWeightShare: test.maxShare}}, view.Presence{})
+		for mandate, count := range slices.Concat(test.counts, slices.Repeat([]float32{10}, test.typicalCount)) {
+			c.partials = append(c.partials, partialAggregate{response: &fedfencev1.CollectResponse{RecordCounts: map[uint32]float32{uint32(mandate): count}}})
+		}
+		c.updateOutliers()
+		require.ElementsMatch(t, test.expected, c.outliers.ToArray(), name)
+		c.uncovered.Add(0)
+		c.updateOutliers()
+		require.False(t, c.outliers.Contains(0), name)
+	}
 }

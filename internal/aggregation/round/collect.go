@@ -54,14 +54,29 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		Selected: consent.MarshalBitmap(r.selected),
 		Clipped:  consent.MarshalBitmap(r.clipped),
 		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
+		RecordCounts: r.listRecordCountsLocked(),
 	}
 	if !request.GetBitmapsOnly() {
-		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request)
+		contributors := roaring.AndNot(r.contributors, omitted)
+		r.fillSum(response, contributors, base, request)
+		response.IndicatorShift = r.sumIndicatorShifts(contributors)
 	}
 	if r.failure != nil {
 		return nil, r.failure
 	}
 	return response, nil
+}
+
+// sumIndicatorShifts returns nil unless the round is private and has a target_clipped_share.
+func (r *round) sumIndicatorShifts(contributors *roaring.Bitmap) *int64 {
+	if r.format.TargetClippedShare == 0 {
+		return nil
+	}
+	var sum int64
+	for mandate := range roaring.Values(contributors) {
+		sum += int64(r.updates[mandate].indicatorShift)
+	}
+	return &sum
 }
 
 // fillSum sets the contributors, sum and total weight of response. It leaves the round's

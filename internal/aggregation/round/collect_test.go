@@ -62,3 +62,20 @@ func TestWeightCapAppliesToSumsAndToDifferences(t *testing.T) {
 	requireReply(-400, 6)
 	require.Equal(t, map[uint32]uint32{2: 1, 50: 1}, previous.GetWeightCounts())
 }
+
+// A coordinator of 1f132b5 adds the sums of both releases, and ignores indicator_shift.
+func TestSumKeepsTheUploadedClippingIndicators(t *testing.T) {
+	f := newSmallFixture(t)
+	f.openChangedRound(func(study *fedfencev1.Study) {
+		study.LastRound.Terms.Privacy, study.ParameterCount = &fedfencev1.Privacy{Budget: 10, Charge: 1}, uint32(f.parameterCount-1)
+		study.Config.ReportsClipping, study.Config.TargetClippedShare = true, 0.9
+	})
+	for mandate, indicator := range []int16{900, -900, 900, 900} {
+		require.Nil(t, f.sendScaledUpload(uint32(mandate), 1, indicator, 0))
+	}
+	f.revokeMandate(3)
+	response, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 2, Omitted: consent.MarshalBitmap(roaring.BitmapOf(2))})
+	require.NoError(t, err)
+	require.Equal(t, make(tensor.Sum, f.parameterCount).AppendEncoding(nil), response.GetSum())
+	require.EqualValues(t, -800, response.GetIndicatorShift())
+}

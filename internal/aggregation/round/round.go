@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -23,6 +24,8 @@ type round struct {
 	coverage       consent.Round
 	parameterCount int
 	format         tensor.UpdateFormat
+	// hasUnlimitedRecordCounts is set for a query in which nothing bounds the records that a device reports.
+	hasUnlimitedRecordCounts bool
 	// task and roundedTask, which is for protocol.EncodingRoundedModels, are nil until a selection needs them.
 	task, roundedTask atomic.Pointer[[]byte]
 	// taskMutex is held while a task is encoded, which must not delay the consent stream.
@@ -58,20 +61,22 @@ type round struct {
 }
 
 type update struct {
-	entry         retention.Entry
-	weight        uint32
-	scaleExponent uint8
-	// statisticMagnitude is the magnitude of the update's StatisticChange.
+	entry          retention.Entry
+	weight         uint32
+	scaleExponent  uint8
+	indicatorShift int16
+	// statisticMagnitude is the magnitude of the update's StatisticChange, or the unlimited record count of an answer.
 	statisticMagnitude float32
 	// digest tells a repeated upload from a different one.
 	digest protocol.ID
 }
 
 func newRound(study *fedfencev1.Study, log *retention.Log) *round {
+	format := tensor.NewRoundFormat(study)
 	return &round{
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
-		format:  tensor.NewRoundFormat(study),
+		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
 	}
 }
@@ -80,6 +85,7 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 func (r *round) addUpdate(
 	upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, isClipped bool, statisticMagnitude float32, timeMs int64,
 ) *protocol.Refusal {
+	indicatorShift := r.format.ComputeIndicatorShift(payload.GetParts())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -101,7 +107,7 @@ func (r *round) addUpdate(
 	if r.sum == nil {
 		r.sum = r.format.NewSum()
 	}
-	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, statisticMagnitude, digest}
+	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, indicatorShift, statisticMagnitude, digest}
 	r.contributors.Add(upload.Mandate)
 	if isClipped {
 		r.clipped.Add(upload.Mandate)

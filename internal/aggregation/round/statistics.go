@@ -15,8 +15,11 @@ func (r *round) hasUnclippedStatistics() bool {
 	return r.format.StatisticCount > 0 && r.info.GetQuery() == nil
 }
 
-// measureStatistics returns the magnitude of a payload's StatisticChange, or 0 in a round without one.
+// measureStatistics returns the statisticMagnitude of a payload, or 0 in a round without one.
 func (a *Aggregator) measureStatistics(r *round, payloadParts [][]byte) (float32, error) {
+	if r.hasUnlimitedRecordCounts {
+		return float32(r.format.MeasureStatistics(payloadParts, []float64{1})), nil
+	}
 	if !r.hasUnclippedStatistics() {
 		return 0, nil
 	}
@@ -57,4 +60,17 @@ func (r *round) listStatisticChangesLocked() (changes []*fedfencev1.StatisticCha
 		changes = append(changes, &fedfencev1.StatisticChange{MandateIndex: mandate, Weight: u.weight, Magnitude: u.statisticMagnitude})
 	}
 	return changes
+}
+
+func (r *round) listRecordCountsLocked() map[uint32]float32 {
+	if !r.hasUnlimitedRecordCounts {
+		return nil
+	}
+	counts := make(map[uint32]float32)
+	for mandate := range roaring.Values(r.contributors) {
+		if count := r.updates[mandate].statisticMagnitude; count > 0 {
+			counts[mandate] = count
+		}
+	}
+	return counts
 }

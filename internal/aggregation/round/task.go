@@ -3,6 +3,7 @@ package round
 import (
 	"context"
 
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -33,7 +34,7 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.
 			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
 			ParameterCount: uint32(r.parameterCount), ClipNorm: r.format.ClipNorm, MaxWeight: r.format.MaxWeight,
 			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, HasClippingIndicator: r.format.HasClippingIndicator,
-			LearningRate: r.config.GetDeviceLearningRate(), Model: download.EncodeDownload(tensor.RemoveQueryResult(model)),
+			LearningRate: r.config.GetDeviceLearningRate(), Model: download.EncodeDownload(query.ConvertPersistentResult(tensor.RemoveQueryResult(model))),
 		}
 		if query := r.info.GetQuery(); query != nil {
 			task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()

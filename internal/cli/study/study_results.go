@@ -27,6 +27,8 @@ type ResultRecord struct {
 	UsesTrainingRecords bool `json:"uses_training_records"`
 	// ContributorEstimate is nil if ContributorCount is exact.
 	ContributorEstimate *query.Estimate `json:"contributor_estimate"`
+	// OutlierCount is the number of answers that were left out for their record counts.
+	OutlierCount uint32 `json:"outlier_count"`
 	query.Report
 }
 
@@ -86,7 +88,7 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 	return ResultRecord{
 		StudyID: round.GetStudyId(), Round: round.GetNumber(), Version: round.GetParentVersion() + 1, PinnedPosition: round.GetEndPosition(),
 		Standardizes: round.GetQuery().GetPersistent(), Report: *report, ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
-		UsesTrainingRecords: len(report.Metrics) > 0 && spec != nil && spec.HoldoutShare == 0,
+		UsesTrainingRecords: len(report.Metrics) > 0 && spec != nil && spec.HoldoutShare == 0, OutlierCount: round.GetCounts().GetOutliers(),
 	}, nil
 }
 
@@ -95,6 +97,9 @@ func (r ResultRecord) printText(writer io.Writer) {
 		r.Version, query.FormatKind(r.Kind), formatContributors(r.ContributorCount, r.ContributorEstimate), r.PinnedPosition)
 	for _, note := range r.ListNotes() {
 		fmt.Fprintln(writer, note)
+	}
+	if r.OutlierCount > 0 {
+		fmt.Fprintf(writer, "Devices left out for reporting far more records than the others: %d. --max-records includes them with a limited weight.\n", r.OutlierCount)
 	}
 	if r.Standardizes {
 		fmt.Fprintln(writer, "Devices standardize the numeric columns with these figures.")

@@ -56,8 +56,7 @@ func (f *statisticsFlags) buildQuery(head studyHead, options queryOptions) (*fed
 			return nil, err
 		}
 	}
-	// Every later model has a persistent result, and a device that cannot parse it cannot train.
-	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic || f.standardizes}
+	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic}
 	terms, err := client.ParseStudyTerms(head.study)
 	if err != nil {
 		return nil, err
