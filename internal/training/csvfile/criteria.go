@@ -91,7 +91,7 @@ func (f *Filter) matchesRow(row Row, reading Reading) (isMatch bool, rowErr erro
 			continue
 		}
 		cell, err := row.ReadCell(f.indexes[i])
-		if reading.MissingCodes[f.indexes[i]].MatchesCell(cell, reading.DecimalSeparator) && cell != criterion.Value {
+		if reading.MissingCodes[f.indexes[i]].MatchesCell(cell, reading.DecimalSeparator) && cell != criterion.GetComparedValue() {
 			return false, nil
 		}
 		if err == nil && !criterion.MatchesLocalCell(cell, reading.DecimalSeparator) {
