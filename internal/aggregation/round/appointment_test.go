@@ -2,11 +2,13 @@ package round
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
@@ -150,4 +152,43 @@ func TestDemandFollowsTheSizeOfTheSentTask(t *testing.T) {
 	timeMs, _ := f.CheckAdmission()
 	_, plan := f.getPlan(study, timeMs+planLifetimeMs)
 	require.Equal(t, len(*r.task.Load())+r.format.GetPayloadSize(), plan.getDemand().TransferBytes)
+}
+
+// endRound publishes the round of openContendedRound at its close, and applies a SetStudyState.
+func (f *fixture) endRound(state fedfencev1.StudyState, startTimeMs int64) {
+	study := proto.CloneOf(f.config.View.GetStudy(1))
+	study.State, study.StartTimeMs, study.LastRound.State = state, startTimeMs, fedfencev1.RoundState_ROUND_STATE_PUBLISHED
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
+	f.advanceTime(time.UnixMilli(study.GetLastRound().GetCloseTimeMs()).Sub(f.now))
+}
+
+func TestPostponedStudyBooksNoTurnAtItsStartTime(t *testing.T) {
+	for _, startTimeMs := range []int64{openTimeMs + 30*24*time.Hour.Milliseconds(), 2.1e18, math.MaxInt64} {
+		f := newSmallFixture(t)
+		f.openContendedRound(1)
+		study := proto.CloneOf(f.config.View.GetStudy(1))
+		study.StartTimeMs = startTimeMs
+		f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
+		duringRound, _ := f.requestAppointment(0, f.keys[0], nil)
+		require.Less(t, duringRound.DelayMs, uint32(2*mandateCount*durationMs))
+
+		f.endRound(fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs-durationMs)
+		afterRound, _ := f.requestAppointment(1, f.keys[1], nil)
+		require.Less(t, afterRound.DelayMs, uint32(2*durationMs))
+		require.Empty(t, afterRound.Proof)
+	}
+}
+
+func TestPausesDoNotLengthenThePredictedPeriod(t *testing.T) {
+	f := newSmallFixture(t)
+	for number := range int64(4) {
+		study := f.newStudy(uint64(number + 1))
+		study.LastRound.OpenTimeMs, study.LastRound.CloseTimeMs = f.now.UnixMilli(), f.now.UnixMilli()+durationMs
+		f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
+		_, plan := f.getPlan(study, f.now.UnixMilli())
+		require.EqualValues(t, durationMs, plan.PeriodMs)
+		f.endRound(fedfencev1.StudyState_STUDY_STATE_PAUSED, 0)
+		f.getPlan(f.config.View.GetStudy(1), f.now.UnixMilli())
+		f.advanceTime(durationMs / 2 * time.Millisecond)
+	}
 }

@@ -171,7 +171,11 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySched
 	p := &studyPlan{
 		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
 		study: study, coveredCount: s.GetStatus().CoveredCount, serverCount: max(len(ready), 1), transferBytes: s.estimateTransferBytes(study),
-		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
+		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN ||
+			consent.CheckOpensRounds(study, timeMs) == nil && !isPostponed(study, timeMs),
+	}
+	if !p.isRunning || study.GetStartTimeMs() > study.GetLastRound().GetCloseTimeMs() {
+		s.predictor.RecordPause()
 	}
 	if study.GetLastRound().GetEstimatesCount() {
 		p.PublicCount = max(a.config.View.CountGrants(study.GetId()), 1)
@@ -209,7 +213,19 @@ func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) sch
 		Number: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), CloseMs: round.GetCloseTimeMs(),
 		IsOpen: round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN,
 	}
-	return s.predictor.PredictTiming(times, consent.GetEarliestOpenTime(study), int64(study.GetConfig().GetDurationMs()), timeMs)
+	startMs := consent.GetEarliestOpenTime(study)
+	if isPostponed(study, timeMs) {
+		startMs = 0
+	}
+	return s.predictor.PredictTiming(times, startMs, int64(study.GetConfig().GetDurationMs()), timeMs)
+}
+
+// isPostponed reports whether the study starts after more than a round's duration. It is then scheduled as a paused one, because
+// its owner may advance the start, and a sleeping device cannot be recalled. A benchmark's first appointments are fixed beforehand.
+func isPostponed(study *fedfencev1.Study, timeMs int64) bool {
+	const maxBenchmarkDelayMs = 60 * 60 * 1000
+	delayMs := study.GetStartTimeMs() - timeMs
+	return delayMs > int64(study.GetConfig().GetDurationMs()) && (!study.GetBenchmarkCluster() || delayMs > maxBenchmarkDelayMs)
 }
 
 func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, ready []view.Peer, timeMs int64) {

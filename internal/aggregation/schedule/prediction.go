@@ -6,6 +6,8 @@ import "slices"
 // device is told to wait, but a late one is lost to its round. The zero Predictor is ready for use.
 type Predictor struct {
 	latest RoundTimes
+	// pausedRound is the latest round after which the study opened none for a time.
+	pausedRound uint32
 	// openDelaysMs holds the latest times from a round's close to the next one's open.
 	openDelaysMs []int64
 }
@@ -18,11 +20,14 @@ type RoundTimes struct {
 	IsOpen bool
 }
 
+// RecordPause excludes the time until the next round's open from the predictions.
+func (p *Predictor) RecordPause() { p.pausedRound = p.latest.Number }
+
 // PredictTiming returns the timing of a study that opens no round before startMs. It is valid until its NextOpenMs at most.
 func (p *Predictor) PredictTiming(round RoundTimes, startMs, durationMs, nowMs int64) Timing {
 	// A round that should have opened is expected after its duration divided by overdueDivisor, or maxOverdueMs.
 	const maxDelayCount, overdueDivisor, maxOverdueMs = 16, 20, 250
-	if p.latest.Number > 0 && round.Number == p.latest.Number+1 {
+	if p.latest.Number > p.pausedRound && round.Number == p.latest.Number+1 {
 		p.openDelaysMs = append(p.openDelaysMs[max(len(p.openDelaysMs)+1-maxDelayCount, 0):], max(round.OpenMs-p.latest.CloseMs, 0))
 	}
 	p.latest = round
