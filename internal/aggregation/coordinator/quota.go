@@ -22,6 +22,9 @@ var errUsageUnknown = errors.New("no aggregator has reported the round's earlier
 // inheritTimeout is how long a new coordinator keeps asking for a round's earlier quota before it gives up the cohort.
 const inheritTimeout = 10 * time.Second
 
+// maxUnreportedMs is twice the longest interval between a coordinator's pushes, because a cohort arrives within half of its round.
+const maxUnreportedMs = 1000
+
 // quota divides one round's cohort among aggregator processes. A process that cannot be asked
 // counts as having used its whole limit, so a failure makes a cohort too small rather than too large.
 type quota struct {
@@ -96,7 +99,11 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 		c.mu.Lock()
 		if q.inherited {
 			hasLimits := slices.ContainsFunc(usages, func(usage *fedfencev1.QuotaUsage) bool { return len(usage.GetKnownLimits()) > 0 })
-			if isOversubscribed && !hasLimits && len(usages) < len(peers) && c.config.Environment.ReadClock().Sub(q.inheritedAt) < inheritTimeout {
+			if !hasLimits && !isComplete && isMajorityIntact(usages, len(presence.Aggregators)) {
+				// The opener reports its limits to every aggregator, so it stopped just after the opening.
+				count := uint32(uint64(q.cohortSize) * maxUnreportedMs / max(uint64(study.GetConfig().GetDurationMs()), maxUnreportedMs*uint64(len(presence.Aggregators))))
+				q.shares[lostProcess], isComplete = share{limit: count, unconfirmed: count}, true
+			} else if isOversubscribed && !hasLimits && len(usages) < len(peers) && c.config.Environment.ReadClock().Sub(q.inheritedAt) < inheritTimeout {
 				c.mu.Unlock()
 				return nil, errUsageUnknown
 			}
@@ -106,6 +113,11 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	}
 	defer c.mu.Unlock()
 	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
+}
+
+// isMajorityIntact reports whether most of aggregatorCount aggregators have answered, and remember the whole round.
+func isMajorityIntact(usages []*fedfencev1.QuotaUsage, aggregatorCount int) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(usages), (*fedfencev1.QuotaUsage).GetHasLostState)) > aggregatorCount
 }
 
 // ListGrantedLimits returns the limits of a round that this aggregator coordinates or did. The list

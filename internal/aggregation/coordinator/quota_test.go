@@ -90,3 +90,18 @@ func TestSuccessorWaitsForASilentOpenersQuota(t *testing.T) {
 		require.Equal(t, !openerReturns, response.GetCohortFull())
 	}
 }
+
+func TestRoundFillsIfItsOpenerStopsBeforeItReportsAnyQuota(t *testing.T) {
+	const cohortSize = 160
+	usage := &fedfencev1.QuotaUsage{ProcessId: 2}
+	c := newOversubscribedCoordinator(t, &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": usage, "other": {ProcessId: 3}}}, cohortSize)
+	c.config.View.GetStudy(1).Config.DurationMs = 30_000
+	presences := []*fedfencev1.AggregatorPresence{{Name: "opener", AgeMs: 1500}, {Name: "other"}, {Name: "successor"}}
+	c.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: presences}, time.Unix(1, 0), time.Unix(1, 0))
+	for isFull := false; !isFull; {
+		response, err := c.GrantQuota(t.Context(), &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: usage})
+		require.NoError(t, err)
+		usage.SelectedCount, isFull = response.GetSelectedLimit(), response.GetCohortFull()
+	}
+	require.EqualValues(t, cohortSize-cohortSize/30, usage.GetSelectedCount())
+}
