@@ -18,6 +18,32 @@ func TestMixOfNearbyAndDistantDevicesIsNotCongestion(t *testing.T) {
 			median = time.Millisecond
 		}
 		detector.addSample(Sample{RoundTripCount: minRoundTripCount, MinRoundTrip: time.Millisecond, MedianRoundTrip: median})
-		require.Zero(t, detector.congestedCount)
+		require.Zero(t, detector.delayedCount)
+	}
+}
+
+// addRoundTrips adds 5 s of lossless handshakes whose round trips range from minRoundTrip to twice that.
+func addRoundTrips(m *Meter, minRoundTrip time.Duration) {
+	for range 20 {
+		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: minRoundTrip, MedianRoundTrip: 3 * minRoundTrip / 2})
+	}
+}
+
+func TestStudiesWithDifferentRoundTripsAreNotCongestion(t *testing.T) {
+	for _, followsCongestion := range []bool{false, true} {
+		var m Meter
+		if addRoundTrips(&m, 20*time.Millisecond); followsCongestion {
+			for range engageCount {
+				m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: 60, LossCount: 30, MinRoundTrip: time.Second, MedianRoundTrip: time.Second})
+			}
+			require.Positive(t, m.link.rate)
+		}
+		for cycle := range 20 {
+			for _, roundTripMs := range []time.Duration{20, 80, 300} {
+				if addRoundTrips(&m, roundTripMs*time.Millisecond); !followsCongestion || cycle > 2 {
+					require.Zero(t, m.link.rate, "cycle %d with followsCongestion %v", cycle, followsCongestion)
+				}
+			}
+		}
 	}
 }

@@ -50,8 +50,10 @@ const (
 
 // congestionDetector decides from connections' round trips whether their shared link has a queue.
 type congestionDetector struct {
-	// congestedCount is the number of consecutive decisions that found a queue.
-	congestedCount int
+	// delayedCount is the number of consecutive decisions that found a delay or losses. congestedCount
+	// is the same if the evidence shows a queue, and 0 if the devices may only be more distant.
+	delayedCount, congestedCount int
+	evidence                     queueEvidence
 	// nearbyCount is the number of consecutive low medians, and stays at minNearbyCount while baseMedian is low.
 	nearbyCount int
 	baseLoss    float64
@@ -64,7 +66,7 @@ type congestionDetector struct {
 
 func (d *congestionDetector) addSample(sample Sample) {
 	if sample.RoundTripCount == 0 {
-		d.congestedCount = 0
+		d.delayedCount, d.congestedCount = 0, 0
 		return
 	}
 	d.queueingDelay = min(d.queueingDelay, sample.MinRoundTrip-d.baseMedian)
@@ -98,8 +100,11 @@ func (d *congestionDetector) addSample(sample Sample) {
 	default:
 		d.nearbyCount = 0
 	}
-	if d.congestedCount++; roundTrip <= d.baseMedian+maxQueueingDelay && loss <= lossFactor*d.baseLoss+minLossFraction {
-		d.congestedCount = 0
+	if d.delayedCount++; roundTrip <= d.baseMedian+maxQueueingDelay && loss <= lossFactor*d.baseLoss+minLossFraction {
+		d.delayedCount = 0
+	}
+	if d.congestedCount = 0; d.delayedCount > 0 && d.evidence.addDecision(*p, d.baseLoss, d.delayedCount == 1) {
+		d.congestedCount = d.delayedCount
 	}
 	d.queueingDelay, *p = p.MinRoundTrip-d.baseMedian, Sample{}
 }

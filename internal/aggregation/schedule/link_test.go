@@ -65,7 +65,11 @@ func TestHandshakesAloneDoNotFillANarrowLink(t *testing.T) {
 func TestLongQueueStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
 	var m Meter
 	addSample := func(roundTrip time.Duration, count int) {
-		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: count, MinRoundTrip: roundTrip, MedianRoundTrip: roundTrip})
+		lossCount := 0
+		if roundTrip > 30*time.Millisecond {
+			lossCount = count / 5 // An overloaded link's queue is constant only if it drops packets.
+		}
+		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: count, LossCount: lossCount, MinRoundTrip: roundTrip, MedianRoundTrip: roundTrip})
 	}
 	addSample(30*time.Millisecond, minRoundTripCount)
 	addSample(130*time.Millisecond, minRoundTripCount)
