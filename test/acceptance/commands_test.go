@@ -15,13 +15,19 @@ import (
 // runForReport runs a command with --report, and returns its output and the report.
 func runForReport(t *testing.T, arguments ...string) (output string, report map[string]any) {
 	path := filepath.Join(t.TempDir(), "report.json")
-	// A missed latency expectation fails the command, and is not a failure of the test.
-	combined, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--report", path)...).CombinedOutput()
+	combined, exitErr := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--report", path)...).CombinedOutput()
 	data, err := os.ReadFile(path)
 	require.NoError(t, err, "%s", combined)
 	require.NoError(t, json.Unmarshal(data, &report))
 	require.Empty(t, report["violations"], "%s", combined)
 	require.Positive(t, report["published_version_count"], "%s", combined)
+	// Only a time limit, which depends on the machine, may fail the command.
+	missed := report["missed_expectations"].([]any)
+	for _, message := range missed {
+		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction) `, message, "%s", combined)
+	}
+	require.Equal(t, len(missed) > 0, exitErr != nil, "exit error %v\n%s", exitErr, combined)
+	t.Logf("included_update_fraction is %v", report["included_update_fraction"])
 	return string(combined), report
 }
 

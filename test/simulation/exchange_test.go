@@ -40,6 +40,8 @@ type options struct {
 	replicaCount, studyCount, patientCount, cohortSize int
 	// followsAppointments makes a refused device wait for retry_after_ms, instead of polling.
 	followsAppointments bool
+	// omitsProofs makes such a device check in without the proof of its appointment.
+	omitsProofs bool
 	// skewsWeights makes weights span orders of magnitude, so that most rounds cap them.
 	skewsWeights bool
 }

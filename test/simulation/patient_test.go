@@ -128,7 +128,7 @@ func (p *patient) sendCheckIn(study uint32) {
 }
 
 func (p *patient) keepAppointment(study uint32, delayMs int64, appointment *protocol.Appointment) {
-	if p.followsAppointments && appointment != nil {
+	if p.followsAppointments && !p.omitsProofs && appointment != nil {
 		p.appointmentProofs[study] = appointment.Proof
 	}
 	if delayMs > 0 && p.followsAppointments && !p.hasAppointment[study] {

@@ -51,15 +51,18 @@ func TestSlowUploadsHoldNoMemoryThatTheyHaveNotFilled(t *testing.T) {
 func TestTimeoutWithinARequestIsRetryable(t *testing.T) {
 	t.Parallel()
 	// The timeout also applies to each handshake, which can take over a second on a busy machine.
-	dial, request := startServerWithOptions(t, 5*time.Second, nil), formatUpload(1, 100_000)
+	const stallTimeout = 5 * time.Second
+	dial, request, startTime := startServerWithOptions(t, stallTimeout, nil), formatUpload(1, 100_000), time.Now()
 	var stalled []connection
 	for _, size := range []int{10, 100, 1000, len(request) - 1} {
 		stalled = append(stalled, dial(t))
 		stalled[len(stalled)-1].sendText(t, request[:size])
 	}
+	lastSendTime := time.Now()
 	for _, c := range stalled {
 		code, _ := c.receiveResponse(t)
 		require.Equal(t, protocol.CodeUnavailable, code)
+		require.WithinRange(t, time.Now(), startTime.Add(stallTimeout), lastSendTime.Add(6*stallTimeout))
 	}
 }
 

@@ -78,18 +78,20 @@ func readDeviceKey(t *testing.T, command *exec.Cmd) protocol.PublicKey {
 	return key
 }
 
-// requireContributionsAfter waits, because the load ends five rounds after the upgrade, and a device can go longer without a turn.
+// requireContributionsAfter requires that every patient is in a version that was published within maxDelay from after.
 func requireContributionsAfter(t *testing.T, patients []*client.Patient, after time.Time) {
+	// A device that is two turns ahead waits for three rotations of two rounds, and each round also needs time to publish.
+	const maxDelay = 6 * 2500 * time.Millisecond
 	for index, patient := range patients {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			audit, err := patient.GetAudit(t.Context())
 			require.NoError(collect, err)
-			var offsetsSeconds []int64
+			var delays []time.Duration
 			for _, contribution := range audit.GetContributions() {
-				offsetsSeconds = append(offsetsSeconds, (contribution.GetPublishTimeMs()-after.UnixMilli())/1000)
+				delays = append(delays, time.UnixMilli(contribution.GetPublishTimeMs()).Sub(after))
 			}
-			t.Logf("released device %d has contributions at %v s after the upgrade", index, offsetsSeconds)
-			require.Positive(collect, slices.Max(append(offsetsSeconds, 0)))
-		}, 16*time.Second, time.Second)
+			require.True(collect, slices.ContainsFunc(delays, func(delay time.Duration) bool { return delay > 0 && delay <= maxDelay }),
+				"released device %d has contributions at %v after the upgrade", index, delays)
+		}, maxDelay, time.Second)
 	}
 }

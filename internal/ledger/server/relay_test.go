@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"testing"
@@ -69,19 +70,18 @@ func (slowLeader) RoundTrip(request *http.Request) (*http.Response, error) {
 func TestRelayedWriteWaitsForAKnownLeader(t *testing.T) {
 	fs, members := vfs.NewMem(), []*fedfencev1.Member{{Name: "ledger-0", Address: "ledger.invalid:1"}}
 	require.NoError(t, replica.BootstrapDirectory(fs, "data", "ledger-0", members))
-	// This replica only supplies the members and the leader's name.
+	// This replica only supplies the members and the leader's name. It is closed, because one that serves relays nothing.
 	r, err := replica.Start(replica.Config{
 		Name: "ledger-0", Address: members[0].Address, FS: fs, Directory: "data", Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	defer r.Close()
-	require.NoError(t, r.ReadBarrier(t.Context()))
+	require.NoError(t, errors.Join(r.ReadBarrier(t.Context()), r.Close()))
 	s := &server{name: "ledger-1", replica: r, peerClient: &http.Client{Transport: slowLeader{}}, draining: t.Context()}
 	s.createLimiters()
 
 	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "")
 	require.ErrorIs(t, err, errRecovering, "without a leader, relayTimeout applies")
-	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "ledger-0")
+	_, err = s.relayWrite(t.Context(), new(fedfencev1.WriteRequest))
 	require.NoError(t, err)
 
 	require.True(t, s.relaySlots.TryAcquire(maxRelayCount))
