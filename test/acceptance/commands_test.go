@@ -22,7 +22,7 @@ func runForReport(t *testing.T, arguments ...string) (output string, report map[
 	require.Empty(t, report["violations"], "%s", combined)
 	require.Positive(t, report["published_version_count"], "%s", combined)
 	// Only a time limit, which depends on the machine, may fail the command.
-	missed := report["missed_expectations"].([]any)
+	missed, _ := report["missed_expectations"].([]any) // The demo has no expectations.
 	for _, message := range missed {
 		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction) `, message, "%s", combined)
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type patient struct {
 	hasAppointment    []bool
 	appointmentProofs [][]byte
 	isOffline         bool
+	retryRandom       *rand.Rand
 }
 
 func (e *exchange) enrollPatient(index int) {
@@ -36,7 +38,7 @@ func (e *exchange) enrollPatient(index int) {
 	require.NoError(e.t, err)
 	size := e.studyCount + 1
 	p := &patient{
-		exchange: e, index: index, key: key.PublicKey(),
+		exchange: e, index: index, key: key.PublicKey(), retryRandom: rand.New(rand.NewPCG(e.seed, uint64(index))),
 		previousPositions: make([]uint64, size), mandates: make([]uint32, size), selectedRounds: make([]uint64, size),
 		hasAppointment: make([]bool, size), appointmentProofs: make([][]byte, size),
 	}
@@ -111,6 +113,10 @@ func (p *patient) sendCheckIn(study uint32) {
 	target.spawnTask(func(ctx context.Context) {
 		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
 		if refusal != nil {
+			if refusal.Appointment == nil && refusal.RetryAfterMs > 0 {
+				// The aggregator's jitter has this distribution, but does not follow the seed.
+				refusal.RetryAfterMs = 100 + p.retryRandom.Int64N(400)
+			}
 			p.keepAppointment(study, refusal.RetryAfterMs, refusal.Appointment)
 		}
 		if refusal != nil || ctx.Err() != nil {

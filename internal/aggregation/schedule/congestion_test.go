@@ -39,8 +39,8 @@ func TestStudiesWithDifferentRoundTripsAreNotCongestion(t *testing.T) {
 			require.Positive(t, m.link.rate)
 		}
 		for cycle := range 20 {
-			for _, roundTripMs := range []time.Duration{20, 80, 300} {
-				if addRoundTrips(&m, roundTripMs*time.Millisecond); !followsCongestion || cycle > 2 {
+			for _, roundTripMs := range []int{20, 80, 300} {
+				if addRoundTrips(&m, time.Duration(roundTripMs)*time.Millisecond); !followsCongestion || cycle > 2 {
 					require.Zero(t, m.link.rate, "cycle %d with followsCongestion %v", cycle, followsCongestion)
 				}
 			}

@@ -250,19 +250,19 @@ func TestDevicesThatLeftBeforeAnOutageDoNotStopTheOthers(t *testing.T) {
 		for round, r := range rounds {
 			if round >= 60 {
 				require.GreaterOrEqual(t, r.selectedCount, 40, "%s: %v", name, rounds)
-			} else if round >= 30 && !s.omitsProofs {
+			} else if round >= 30 {
 				require.GreaterOrEqual(t, r.selectedCount, 25, "%s: %v", name, rounds)
 			}
 		}
 	}
 }
 
-func TestCheckInBeyondTheBoundNeedsItsProofAndTheLatestRound(t *testing.T) {
+func TestCheckInBeyondTheBoundNeedsTheLatestRoundButNoProof(t *testing.T) {
 	e := runScenario(scenario{patientCount: 700, cohortSize: 500, roundCount: 5, availability: 0.6}, 1)
 	s, visit := e.schedules[0], Visit{Round: e.plan.Round, StayMs: protocol.AlwaysOn}
 	proof := Booking{TimeMs: e.nowMs, Round: e.plan.Round, Revision: 9, TurnCount: 100}
 	require.Equal(t, Admit, s.CheckVisit(visit, proof, e.nowMs), "the round needs every online patient")
-	require.Equal(t, NotDue, s.CheckVisit(visit, Booking{}, e.nowMs))
+	require.Equal(t, Admit, s.CheckVisit(visit, Booking{}, e.nowMs))
 	visit.Round--
 	require.Equal(t, NotDue, s.CheckVisit(visit, proof, e.nowMs))
 }

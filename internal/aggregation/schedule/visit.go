@@ -60,20 +60,20 @@ func (s *Schedule) CheckVisit(visit Visit, presented Booking, nowMs int64) Verdi
 		return NotDue
 	case b.isSelectedIn(c.Round):
 		return AlreadySelected
-	case s.counts.covered <= s.plan.getTurnCount() || s.admitsDevice(visit, b, isDue, b == presented, nowMs):
+	case s.counts.covered <= s.plan.getTurnCount() || s.admitsDevice(visit, b, isDue, nowMs):
 		return Admit
 	}
 	return NotDue
 }
 
 // admitsDevice refuses a patient beyond maxLead, unless those who are behind had their chance and cannot fill the round.
-// During an outage they had none, and afterwards they need a round to return. Without hasProof, b may lack turns.
-func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue, hasProof bool, nowMs int64) bool {
+// During an outage they had none, and afterwards they need a round to return.
+func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64) bool {
 	l, f := s.getLevel(), s.forecastArrivals(nowMs)
 	// Where most devices are always on, a claim of short windows may be false, and must not harm them.
 	isMostlyWindowed := 2*s.counts.windowed > s.counts.known
 	switch lead := l.getLead(b.TurnCount); {
-	case lead > maxLead && (!hasProof || b.Flags&flagRarelyAwake != 0 && !isMostlyWindowed && s.history.attendance > lowAttendance):
+	case lead > maxLead && b.Flags&flagRarelyAwake != 0 && !isMostlyWindowed && s.history.attendance > lowAttendance:
 		return false
 	case s.fitsAllPatients():
 		return true
