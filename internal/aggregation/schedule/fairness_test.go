@@ -130,7 +130,7 @@ func TestPollingGainsAtMostTwoTurnsUnderRepeatedFaults(t *testing.T) {
 					e.repeatOutages(float64(size[2]))
 				}
 			}
-			for seed := range *seedCount / 150 {
+			for seed := range max(*seedCount/150, 7) {
 				runScenario(s, seed)
 			}
 			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)

@@ -67,9 +67,8 @@ type census struct {
 func (s *Schedule) computeMeanTurnCount(minAbsentCount float64) float64 {
 	// overdueWeight lets the other patients decide if none waits.
 	const overdueWeight = 1e-9
-	// A device repeats a missed appointment within three rounds. One that stays absent must not hold the level, which would stop all others.
-	const maxReturnRoundCount = 4
-	isOutageRecent := s.counts.OpenMs < s.plan.OutageEndMs+maxReturnRoundCount*s.counts.PeriodMs
+	// A device that stays absent must not hold the level, which would stop all others.
+	isOutageRecent := s.isOutageRecent()
 	var sum, totalWeight float64
 	for _, e := range s.entries {
 		if weight := 1.0; e.isCovered && e.TimeMs != 0 {
@@ -82,6 +81,12 @@ func (s *Schedule) computeMeanTurnCount(minAbsentCount float64) float64 {
 		}
 	}
 	return max(sum, 0) / max(totalWeight, overdueWeight)
+}
+
+// isOutageRecent reports whether devices may not have returned since an outage. They repeat a missed appointment within three rounds.
+func (s *Schedule) isOutageRecent() bool {
+	const maxReturnRoundCount = 4
+	return s.counts.OpenMs < s.plan.OutageEndMs+maxReturnRoundCount*s.counts.PeriodMs
 }
 
 func (s *Schedule) takeCensus() {

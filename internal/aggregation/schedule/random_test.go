@@ -41,7 +41,12 @@ func TestCohortsFillInRandomWorkloads(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			requireFullCohorts(t, runScenario(drawScenario(seed), seed), 1)
+			s := drawScenario(seed)
+			requireFullCohorts(t, runScenario(s, seed), 1)
+			if s.stormFraction > 0 && s.availability < 1 {
+				s.stormFraction /= s.availability
+				requireFullCohorts(t, runScenario(s, seed), 1)
+			}
 		})
 	}
 }

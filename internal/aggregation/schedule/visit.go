@@ -77,6 +77,8 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 		return false
 	case s.fitsAllPatients():
 		return true
+	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.isOutageRecent():
+		return false // The patients who are behind are about to return.
 	case lead > maxLead && s.needsLead(lead):
 		return isDue || f.isShort()
 	case lead > maxLead:
