@@ -21,13 +21,12 @@ func runForReport(t *testing.T, arguments ...string) (output string, report map[
 	require.NoError(t, json.Unmarshal(data, &report))
 	require.Empty(t, report["violations"], "%s", combined)
 	require.Positive(t, report["published_version_count"], "%s", combined)
-	// Only a time limit, which depends on the machine, may fail the command.
+	// Only an expectation that depends on the machine's speed may fail the command.
 	missed, _ := report["missed_expectations"].([]any) // The demo has no expectations.
 	for _, message := range missed {
-		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction) `, message, "%s", combined)
+		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction|min_included_update_fraction) `, message, "%s", combined)
 	}
 	require.Equal(t, len(missed) > 0, exitErr != nil, "exit error %v\n%s", exitErr, combined)
-	t.Logf("included_update_fraction is %v", report["included_update_fraction"])
 	return string(combined), report
 }
 
@@ -35,6 +34,7 @@ func TestBenchSurvivesEveryFaultActionAndIsCheckedAgainOffline(t *testing.T) {
 	history := filepath.Join(t.TempDir(), "run.history")
 	output, report := runForReport(t, "bench", "testdata/faults.json", "--history", history, "--server-cores", "2")
 	require.Positive(t, report["excluded_update_count"], output)
+	require.GreaterOrEqual(t, report["included_update_fraction"], 0.5, output)
 	require.Zero(t, report["unacknowledged_write_count"], output)
 	require.Len(t, report["recovery_seconds_by_fault"], 7)
 	_, repeated := runForReport(t, "bench", "check", history)

@@ -24,6 +24,8 @@ type history struct {
 	attendanceRound uint32
 	// standbyCount devices came to this aggregator on standby, and latestStandbyCount in the latest round.
 	standbyCount, latestStandbyCount int
+	// refusingRoundCount consecutive rounds stayed below half of their cohort, although they refused most punctual devices.
+	refusingRoundCount int
 	// levelRate is the smoothed increase of the level per round.
 	levelRate float64
 	// overdueCount patients were overdue when the latest round opened. returnFractions has the part that is expected, by kind.
@@ -33,7 +35,10 @@ type history struct {
 
 // recordRound takes the counts of a round that has ended, and the number of overdue patients after it.
 // An outage must not lower the attendance, because a low attendance admits patients beyond maxLead.
-func (h *history) recordRound(ended *counts, overdueCount int, hadOutage bool) {
+func (h *history) recordRound(ended *counts, turnCount, overdueCount int, hadOutage bool) {
+	if h.refusingRoundCount++; 2*ended.selected >= min(turnCount, ended.attended) {
+		h.refusingRoundCount = 0
+	}
 	if ended.selected > 0 && !hadOutage {
 		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.countBooked(0)))
 		h.weight, h.attendanceRound = max(float64(ended.attended)/8, priorCount), ended.Round+1

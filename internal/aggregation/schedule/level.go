@@ -83,9 +83,11 @@ func (s *Schedule) computeMeanTurnCount(minAbsentCount float64) float64 {
 	return max(sum, 0) / max(totalWeight, overdueWeight)
 }
 
-// isOutageRecent reports whether devices may not have returned since an outage. They repeat a missed appointment within three rounds.
+// maxReturnRoundCount allows for a device to repeat a missed appointment within three rounds.
+const maxReturnRoundCount = 4
+
+// isOutageRecent reports whether devices may not have returned since an outage.
 func (s *Schedule) isOutageRecent() bool {
-	const maxReturnRoundCount = 4
 	return s.counts.OpenMs < s.plan.OutageEndMs+maxReturnRoundCount*s.counts.PeriodMs
 }
 

@@ -66,6 +66,8 @@ type Schedule struct {
 	// isClosed is set once the study selects no more.
 	isClosed bool
 	history  history
+	// ignoresOutages is set once other devices have come for so long that outages do not explain the absent ones, until the outages end.
+	ignoresOutages bool
 	// shortageRound is the latest round during which standby could not have filled the next one.
 	shortageRound uint32
 	census        census
@@ -85,7 +87,10 @@ func (s *Schedule) SetPlan(plan Plan, nowMs int64) {
 	if plan.Round < s.plan.Round {
 		return // A concurrent caller has read a newer view.
 	}
-	s.plan = plan
+	s.ignoresOutages = s.history.refusingRoundCount >= maxReturnRoundCount || s.ignoresOutages && plan.OutageEndMs > plan.OpenMs-2*plan.PeriodMs
+	if s.plan = plan; s.ignoresOutages {
+		s.plan.OutageEndMs = 0
+	}
 	// A recount reads every entry, so it ignores a round that opens slightly late.
 	const maxShift = 0.08
 	shiftMs := plan.NextOpenMs - s.counts.NextOpenMs
@@ -113,7 +118,7 @@ func (s *Schedule) recountEntries(nowMs int64) {
 		s.counts.addEntry(e, 1)
 	}
 	if previous.Round != s.counts.Round {
-		s.history.recordRound(&previous, s.counts.overdue[0], s.plan.OutageEndMs > previous.OpenMs)
+		s.history.recordRound(&previous, s.plan.getTurnCount(), s.counts.overdue[0], s.plan.OutageEndMs > previous.OpenMs)
 	}
 }
 

@@ -266,3 +266,15 @@ func TestCheckInBeyondTheBoundNeedsTheLatestRoundButNoProof(t *testing.T) {
 	visit.Round--
 	require.Equal(t, NotDue, s.CheckVisit(visit, proof, e.nowMs))
 }
+
+func TestOutageInEveryRoundDoesNotStopAMostlyAbsentStudy(t *testing.T) {
+	e := runScenario(scenario{patientCount: 1000, cohortSize: 50, roundCount: 80, availability: 1, onOpen: func(e *exchange, round int) {
+		if round >= 20 {
+			e.offlineCount, e.isDown = 900, true
+			e.addEvent(e.nowMs+testDurationMs/40, func() { e.endOutage(false) })
+		}
+	}}, 1)
+	for _, r := range e.rounds[50:] {
+		require.GreaterOrEqual(t, r.selectedCount, 40, "%v", e.rounds[20:])
+	}
+}
