@@ -1,9 +1,7 @@
 package browser
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -103,10 +101,9 @@ func (r *decisionRunner) createStudies(names ...string) {
 
 func (r *decisionRunner) interceptRequest(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
 	network := r.network.Load()
-	body, _ := io.ReadAll(request.Body) // The portal refuses a truncated body.
-	request.Body = io.NopCloser(bytes.NewReader(body))
+	body := peekBody(request)
 	isCall := request.Method == http.MethodPost || request.URL.Path == "/config.json" && !network.allowsConfig
-	isHeld := slices.ContainsFunc(network.heldPayloads, func(payload string) bool { return bytes.Contains(body, []byte(payload)) })
+	isHeld := slices.ContainsFunc(network.heldPayloads, func(payload string) bool { return strings.Contains(body, payload) })
 	if !isCall || network.name == "online" && !isHeld {
 		portal.ServeHTTP(writer, request)
 		return

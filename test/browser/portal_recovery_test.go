@@ -174,3 +174,25 @@ func TestPortalWithOwnCertificateIsInstallableAndRequestsPersistence(t *testing.
 		}
 	})
 }
+
+func TestRecoveryCodeRevokesWhileContributionsAreUnreadable(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.exchange.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/GetAudit") && !strings.Contains(peekBody(request), `"omitsContributions":true`) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			portal.ServeHTTP(writer, request)
+		}
+	})
+	code := s.saveRecoveryCode()
+	s.page = openPage(t, s.exchange.portalURL)
+	s.enterRecoveryCode(code)
+	s.pressButtons("#revoke-1", "#dialog-submit")
+	s.requireRevocation()
+	for _, selector := range []string{"#study-1", "#earnings"} {
+		require.Contains(t, s.getText(selector), "cannot be read right now")
+	}
+	s.exchange.proxy.unblockRequests()
+	s.refreshUntil("#study-1", "0 of 35 contributions")
+}

@@ -109,4 +109,7 @@ func TestDeviceOfSuspendedMandateStaysSelected(t *testing.T) {
 	s.refreshUntil("#study-1", "Stopped after a system restore")
 	s.pressButtons("#review-1")
 	require.Equal(t, 1, s.countElements("dialog [name=device]:checked"))
+	for _, selector := range []string{"dialog", "#study-1"} {
+		require.Contains(t, s.getText(selector), "the privacy used may be higher than shown")
+	}
 }

@@ -88,3 +88,10 @@ func recordResponse(writer http.ResponseWriter, request *http.Request, portal ht
 	writer.WriteHeader(response.Code)
 	return response
 }
+
+// peekBody returns the request's body, and leaves it readable.
+func peekBody(request *http.Request) string {
+	body, _ := io.ReadAll(request.Body) // The portal refuses a truncated body.
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return string(body)
+}

@@ -81,6 +81,13 @@ export const getLatestMandate = (audit, studyId) => listEvents(audit).find((even
 export const listActiveMandates = (audit) => audit.mandates.filter(({ state }) => state === 'ACTIVE');
 export const countContributions = (mandates) => mandates.reduce((sum, { contributionCount }) => sum + contributionCount, 0);
 
+export const findMandate = (audit, { position, timeMs }) => audit.mandates.find((other) => other.position === position && other.timeMs === timeMs);
+
+/** Gives an audit that omits contributions the counts of an earlier one. They are lower bounds, which the page does not show. */
+export function copyContributions(earlierAudit, audit) {
+  for (const mandate of audit.mandates) mandate.contributionCount = findMandate(earlierAudit, mandate)?.contributionCount ?? 0;
+}
+
 /** Adds an acknowledged write to an audit that predates it, so that the page is right even if no new audit arrives. */
 export function applyReceipt(audit, write, receipt) {
   const event = { studyId: write.studyId, ...parseRecord(receipt) };

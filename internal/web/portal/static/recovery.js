@@ -10,7 +10,7 @@ import { encryptText } from './keys.js';
 import { Rejection } from './ledger.js';
 import { signKeyAuthorization } from './payload.js';
 import { requestPersistence } from './persistence.js';
-import { fetchAudit, refreshConfig, refreshState } from './refresh.js';
+import { fetchPatientKey, refreshConfig, refreshState } from './refresh.js';
 import { decodeBase64, encodeBase64 } from './shared/bytes.js';
 import { canEnroll, getOwnerId, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
 import { commitWrite } from './writes.js';
@@ -96,7 +96,7 @@ export async function recoverWithCode(code) {
   try {
     const identity = { ...recovered, clusterId: (await refreshConfig()).clusterId };
     // Pairing codes name the patient key in every browser.
-    identity.publicKey = decodeBase64((await fetchAudit(identity)).patientKey);
+    identity.publicKey = decodeBase64(await fetchPatientKey(identity));
     await updateState((state) => {
       if (!canEnroll(state)) return;
       // If a restore lost this browser's earlier code, the page still lists what else it lost.

@@ -1,6 +1,6 @@
 // Reads from the ledger: the configuration, the audit, the studies and receipts.
 
-import { listActiveMandates, parseAudit } from './audit.js';
+import { copyContributions, listActiveMandates, parseAudit } from './audit.js';
 import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCatalog } from './catalog.js';
 import { recordLedgerTime } from './clock.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
@@ -18,6 +18,7 @@ let contributionLimit = 10;
 let isLedgerReachable = true;
 let confirmationTimeMs = -1;
 let isCatalogCurrent = false;
+let contributionRetry = null;
 let runningRefresh = Promise.resolve();
 let queuedRefresh = null;
 
@@ -53,24 +54,25 @@ async function callAsPatient(identity, procedure, request) {
   }
 }
 
-async function fetchAuditPages(identity, knownTermsPosition) {
-  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: Math.min(contributionLimit, MAX_PAGE_SIZE) })];
+async function fetchAuditPages(identity, request) {
+  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { ...request, pageSize: Math.min(contributionLimit, MAX_PAGE_SIZE) })];
   const eventCount = (pages[0].mandates?.length ?? 0) + (pages[0].revocations?.length ?? 0);
   const needsAllPages = eventCount >= MAX_EVENT_COUNT_PER_PAGE || contributionLimit > MAX_PAGE_SIZE;
   while (needsAllPages && pages.at(-1).nextPageToken) {
-    pages.push(await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: MAX_PAGE_SIZE, pageToken: pages.at(-1).nextPageToken }));
+    pages.push(await callAsPatient(identity, 'PatientService/GetAudit', { ...request, pageSize: MAX_PAGE_SIZE, pageToken: pages.at(-1).nextPageToken }));
   }
   return pages;
 }
 
-export const fetchAudit = async (identity) => parseAudit(await fetchAuditPages(identity, 0));
+export const fetchPatientKey = async (identity) => (await callAsPatient(identity, 'PatientService/GetAudit', { omitsContributions: true, pageSize: 1 })).patientKey;
 
 /** Fetches the audit and the patient's own studies, usually in one call. */
-async function fetchLedgerState(identity) {
+async function fetchLedgerState(identity, omitsContributions) {
   const listEntries = (pages) => pages.flatMap(({ studies = [] }) => studies);
-  const pages = await fetchWithKnownTerms(getState().audit?.position ?? 0, (position) => fetchAuditPages(identity, position),
+  const pages = await fetchWithKnownTerms(getState().audit?.position ?? 0,
+    (knownTermsPosition) => fetchAuditPages(identity, { knownTermsPosition, omitsContributions }),
     (fetched) => listEntries(fetched).flatMap(({ terms }) => terms));
-  const audit = parseAudit(pages);
+  const audit = { ...parseAudit(pages), omitsContributions };
   const { cluster = {} } = pages[0];
   // During a rolling upgrade, a replica may report no time and no studies. It has just accepted this time.
   const ledgerTimeMs = Number(cluster.timeMs ?? getRequestTimeMs());
@@ -108,23 +110,45 @@ function addGrantedDevices({ audit, devices }) {
   }
 }
 
-async function runRefresh() {
+async function refreshAudit(identity, omitsContributions) {
   const startTimeMs = performance.now();
-  const noticeTimer = setTimeout(reportSlowFirstRefresh, OUTDATED_NOTICE_DELAY_MS);
+  const { studies, ...fetched } = await fetchLedgerState(identity, omitsContributions);
+  isLedgerReachable = true;
+  confirmationTimeMs = Math.max(confirmationTimeMs, startTimeMs);
+  await updateOwnState(identity, 'audit', (state) => {
+    if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
+    const earlierAudit = state.audit ?? state.beforeRestore?.audit;
+    if (omitsContributions && earlierAudit) copyContributions(earlierAudit, fetched.audit);
+    Object.assign(state, fetched);
+    mergeStudies(state, studies);
+    completeRestore(state);
+    addGrantedDevices(state);
+  });
+  return fetched;
+}
+
+/** Contributions may be in an unreachable bucket. Consent never is, and does not wait for them again until they have been read. */
+async function refreshAvailableAudit(identity) {
+  try {
+    if (!getState().audit?.omitsContributions) return await refreshAudit(identity);
+  } catch (error) {
+    if (error instanceof Rejection) throw error;
+    reportOutdatedAudit();
+  }
+  const fetched = await refreshAudit(identity, true);
+  // After a failure, the page still says that the contributions are unavailable.
+  contributionRetry ??= refreshAudit(identity).catch(() => {}).finally(() => { contributionRetry = null; });
+  return fetched;
+}
+
+async function runRefresh() {
+  // The stored audit may be months old, so the first refresh does not wait for a timeout before it says so.
+  const noticeTimer = setTimeout(() => isKeyConfirmedSince(0) || reportOutdatedAudit(), OUTDATED_NOTICE_DELAY_MS);
   let identity;
   try {
     await refreshConfig();
     if (!(identity = getState().identity)) return;
-    const { studies, ...fetched } = await fetchLedgerState(identity);
-    isLedgerReachable = true;
-    confirmationTimeMs = startTimeMs;
-    await updateOwnState(identity, 'audit', (state) => {
-      if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
-      Object.assign(state, fetched);
-      mergeStudies(state, studies);
-      completeRestore(state);
-      addGrantedDevices(state);
-    });
+    const fetched = await refreshAvailableAudit(identity);
     isCatalogCurrent = false;
     if (needsCatalog(getState())) await refreshCatalog(identity, fetched);
   } catch (error) {
@@ -139,9 +163,8 @@ async function runRefresh() {
   }
 }
 
-/** The stored audit may be months old, so the page does not wait for a timeout before it says so. */
-function reportSlowFirstRefresh() {
-  if (isKeyConfirmedSince(0) || !getState().audit) return;
+function reportOutdatedAudit() {
+  if (!getState().audit) return;
   isLedgerReachable = false;
   updateState(() => {}, { cacheKey: 'outage' });
 }

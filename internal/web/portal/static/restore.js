@@ -1,6 +1,6 @@
 // What a restore from a backup lost, from the difference between the stored audit and the restored one.
 
-import { affectsStudy, getLatestMandate, hasEvent, listEvents } from './audit.js';
+import { affectsStudy, findMandate, getLatestMandate, hasEvent, listEvents } from './audit.js';
 
 export const getLatestRestore = (audit) => audit?.revocations.findLast(({ kind }) => kind === 'RESTORE');
 
@@ -28,10 +28,8 @@ export function beginRestore(state, clusterId) {
 }
 
 function countLostContributions(earlierAudit, restoredAudit) {
-  return earlierAudit.mandates.reduce((sum, { position, timeMs, contributionCount }) => {
-    const restored = restoredAudit.mandates.find((other) => other.position === position && other.timeMs === timeMs);
-    return sum + Math.max(0, contributionCount - (restored?.contributionCount ?? 0));
-  }, 0);
+  const countLost = (mandate) => Math.max(0, mandate.contributionCount - (findMandate(restoredAudit, mandate)?.contributionCount ?? 0));
+  return earlierAudit.mandates.reduce((sum, mandate) => sum + countLost(mandate), 0);
 }
 
 /** Adds beforeRestore to restoreLoss. state must have the audit of the restored cluster, which any number of restores may precede. */

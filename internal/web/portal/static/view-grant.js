@@ -12,7 +12,7 @@ import { createElement, createUserText, sleep } from './shared/dom.js';
 import { getState, updateState } from './store.js';
 import { decodeTerms, getScope, getStudyTerms } from './terms.js';
 import { getDeviceName, isDeviceUnused, openDeviceLink } from './view-devices.js';
-import { describeOwnerTotal, isBudgetSpent } from './view-privacy.js';
+import { createRestoredBudgetNotice, describeOwnerTotal, isBudgetSpent } from './view-privacy.js';
 import { createBenchmarkBanner } from './view-status.js';
 import { createDifferenceList, createTermsList, getStudyTitle } from './view-terms.js';
 
@@ -70,6 +70,7 @@ function createTermsContent(state, study, mandate) {
   return [
     createBenchmarkBanner(state),
     isSpent && createElement('p', { class: 'banner warning' }, translateKey('budgetSpentNotice')),
+    !isSpent && getStudyTerms(study).charge > 0n && createRestoredBudgetNotice(state.audit, 'banner warning'),
     createChanges(state, study, mandate),
     createTermsList(getStudyTerms(study), {
       ...isSpent && { compensation: translateKey('noFurtherPayment') },

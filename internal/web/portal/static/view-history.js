@@ -25,9 +25,10 @@ function createContributionItem(state, { studyId, version, timeMs, compensation,
 export function renderEarnings(state) {
   const { audit } = state;
   const count = audit && countContributions(audit.mandates);
+  const noticeKey = audit?.omitsContributions ? 'contributionsUnavailable' : count === 0 && 'noContributions';
   renderInto('earnings', audit?.mandates.length > 0 && getRoute().pageIndex === 0 && [
     createElement('h2', {}, translateKey('earnings')),
-    count === 0 ? createElement('p', { class: 'card muted' }, translateKey('noContributions')) : createElement('div', { class: 'card stack' },
+    noticeKey ? createElement('p', { class: 'card muted' }, translateKey(noticeKey)) : createElement('div', { class: 'card stack' },
       createElement('div', {},
         createElement('p', { id: 'total-earned', class: 'total' }, formatEarnings(sumEarnings(audit.mandates))),
         createElement('p', { class: 'muted' }, translateKey('earnedFrom', { count: formatCount(count) }))),

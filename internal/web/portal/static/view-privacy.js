@@ -1,12 +1,13 @@
 // The privacy budget that the patient has spent, in each study and in total.
 
 import { formatCount, getLanguage, translateKey } from './language.js';
+import { getLatestRestore } from './restore.js';
 import { createElement, renderInto } from './shared/dom.js';
 import { formatEpsilon } from './shared/privacy.js';
 import { decodeTerms, getStudyTerms } from './terms.js';
 
 const getSignedBudget = ({ termsDocument }) => (termsDocument && decodeTerms(termsDocument)?.budget) || 0n;
-const hasUnboundedContribution = (mandate) => mandate.contributionCount > 0 && getSignedBudget(mandate) === 0n;
+const hasUnboundedContribution = (audit, mandate) => (audit.omitsContributions || mandate.contributionCount > 0) && getSignedBudget(mandate) === 0n;
 const getSpent = (audit, studyId) => Number(audit.spentByStudy?.[studyId] ?? 0);
 
 /** An amendment can lower the budget, but only a signature can raise it. Without privacy it is Infinity. */
@@ -24,6 +25,9 @@ export function isBudgetSpent(audit, study) {
   return charge > 0n && getSpent(audit, study.id) > budget - charge;
 }
 
+/** A restored ledger lacks what was spent after its backup. */
+export const createRestoredBudgetNotice = (audit, className) => getLatestRestore(audit) && createElement('p', { class: className }, translateKey('restoredBudgetNotice'));
+
 /** mandate is the patient's latest in the study, if they have one. */
 export function createStudyPrivacy(audit, study, mandate) {
   const [spent, budget] = [getSpent(audit, study.id), mandate && getBudget(study, mandate)];
@@ -32,6 +36,7 @@ export function createStudyPrivacy(audit, study, mandate) {
     Number.isFinite(budget) && createElement('p', { class: 'muted' }, translateKey(spent > budget ? 'studySpentBeforeLowering' : 'studySpent', {
       spent: formatEpsilon(spent, getLanguage()), budget: formatEpsilon(budget, getLanguage()),
     })),
+    Number.isFinite(budget) && createRestoredBudgetNotice(audit, 'muted'),
   ];
 }
 
@@ -39,7 +44,7 @@ export function createStudyPrivacy(audit, study, mandate) {
 export function describeOwnerTotal({ audit, studies }, study) {
   const getMaxSpent = (other) => {
     const mandates = audit.mandates.filter(({ studyId }) => studyId === other.id);
-    return Math.max(getSpent(audit, other.id), mandates.some(hasUnboundedContribution) ? Infinity : 0,
+    return Math.max(getSpent(audit, other.id), mandates.some((mandate) => hasUnboundedContribution(audit, mandate)) ? Infinity : 0,
       ...mandates.filter(({ state }) => state === 'ACTIVE' && other.state !== 'CLOSED').map((mandate) => getBudget(other, mandate)));
   };
   const amounts = studies.filter(({ id, owner }) => owner === study.owner && id !== study.id).map(getMaxSpent).filter(Boolean);
@@ -59,7 +64,8 @@ export function renderPrivacy({ audit }) {
       createElement('div', {},
         createElement('p', { id: 'total-spent', class: 'total' }, `ε = ${formatEpsilon(spent, getLanguage())}`),
         createElement('p', { class: 'muted' }, translateKey('totalSpentNotice'))),
-      audit.mandates.some(hasUnboundedContribution) &&
+      createRestoredBudgetNotice(audit, 'banner warning'),
+      audit.mandates.some((mandate) => hasUnboundedContribution(audit, mandate)) &&
         createElement('p', { class: 'banner warning' }, translateKey('unboundedSpentNotice'))),
   ]);
 }

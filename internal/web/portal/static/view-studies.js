@@ -81,6 +81,7 @@ function createStudyCard(state, entry) {
   const count = countContributions(mandates);
   const maxCount = mandate ? count + countRemainingContributions(state.audit, study, mandate) : Infinity;
   const totals = { count: formatCount(count), maxCount: formatCount(maxCount), amount: formatEarnings(sumEarnings(mandates)) };
+  const totalsKey = Number.isFinite(maxCount) ? 'limitedStudyTotals' : 'studyTotals';
   const deviceNames = mandate?.state === 'ACTIVE' && mandate.deviceKeys.map((key) => getDeviceName(state, key)).join(', ');
   return createElement('article', { id: `study-${study.id}`, class: 'card stack' },
     createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
@@ -88,7 +89,7 @@ function createStudyCard(state, entry) {
       translateValue('state.', consentState, { date: mandate && formatDate(mandate.expiryMs) })),
     sparesOpenRound(entry) && createElement('p', { class: 'muted' }, translateKey('openRoundNotice')),
     !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
-    createElement('p', { class: 'muted' }, mandate ? translateKey(Number.isFinite(maxCount) ? 'limitedStudyTotals' : 'studyTotals', totals) : formatPayment(study.scope)),
+    createElement('p', { class: 'muted' }, mandate ? translateKey(state.audit.omitsContributions ? 'contributionsUnavailable' : totalsKey, totals) : formatPayment(study.scope)),
     deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: createUserText(deviceNames) })),
     createStudyPrivacy(state.audit, study, mandate),
     createStudyButtons(entry));
