@@ -115,11 +115,13 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 		e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
 		e.startPortal()
 		invited, browser := e.invitePatient(), newProfile(t)
-		var isOffline, hasFailedWrite atomic.Bool
+		var isOffline, isReportedPending, hasFailedWrite atomic.Bool
 		e.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
 			switch {
 			case request.URL.Path == "/go-offline":
 				isOffline.Store(true)
+			case request.URL.Path == "/report-pending":
+				isReportedPending.Store(true)
 			case isOffline.Load() && strings.HasSuffix(request.URL.Path, "/Write"):
 				hasFailedWrite.Store(true)
 				writer.WriteHeader(http.StatusBadGateway)
@@ -135,9 +137,11 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 			for (const id of ['dialog-submit', 'pairing-code', 'dialog-cancel', 'review-1', 'dialog-submit', 'dismiss-0']) await clickElement('#' + id);
 			await fetch('/go-offline');
 			await clickElement('#revoke-1');
-			await clickElement('#dialog-submit');`))
+			await clickElement('#dialog-submit');
+			await clickElement('#study-1 .badge.warning');
+			await fetch('/report-pending');`))
 		quitBrowser := browser.openWithDiskStorage(invited.Link)
-		e.WaitUntil("the revocation is pending", hasFailedWrite.Load)
+		e.WaitUntil("the revocation is pending", func() bool { return isReportedPending.Load() && hasFailedWrite.Load() })
 		quitBrowser()
 
 		e.proxy.setStartupScript(buildClickScript("for (const selector of ['#review-1', '[name=device]', '#dialog-submit']) await clickElement(selector);"))

@@ -88,9 +88,28 @@ func TestRevocationIsSentWhileStorageHangs(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
 	s.pressButtons("#revoke-1")
-	// Without timers, the page never stops waiting for IndexedDB.
-	evaluateScript[bool](s.page, "IDBFactory.prototype.open = () => ({}), window.setTimeout = () => 0, document.getElementById('dialog-submit').click(), true")
+	// Without long timers, no IndexedDB request ever times out.
+	evaluateScript[bool](s.page, `IDBFactory.prototype.open = () => ({}), window.startTimer = setTimeout,
+		window.setTimeout = (handleExpiry, delayMs) => delayMs > 1000 || startTimer(handleExpiry, delayMs), document.getElementById('dialog-submit').click(), true`)
 	s.exchange.WaitUntil("the mandate is revoked", func() bool { return s.exchange.getAudit(s.invited.PatientID).Mandates[0].State == "revoked" })
+}
+
+func TestFirstViewShowsRevocationThatOnlyLocalStorageHas(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.exchange.proxy.blockRequests("/Write")
+	s.injectStorageFault("readwrite")
+	s.pressButtons("#revoke-1", "#dialog-submit")
+	s.exchange.proxy.setStartupScript(`{
+		const { replaceChildren } = Element.prototype;
+		Element.prototype.replaceChildren = function (...nodes) {
+			replaceChildren.apply(this, nodes);
+			window.firstBadge ??= document.querySelector('#study-1 .badge')?.textContent;
+		};
+	}`)
+	s.reloadPage()
+	s.waitUntil("window.firstBadge")
+	require.Equal(t, "Revoking: not saved yet", evaluateScript[string](s.page, "window.firstBadge"))
 }
 
 func TestChangesOfAnotherPatientAreNotAppliedToUnreadableRecord(t *testing.T) {

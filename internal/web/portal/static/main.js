@@ -31,7 +31,8 @@ let linkCode = null;
 let linkTimeMs = 0;
 let linkDeviceKey = null;
 
-let shownOwnerId = '';
+// shownOwnerId is null until the state is loaded.
+let shownOwnerId = null;
 let hadStorageFailed = false;
 
 /** The tab keeps the code until the patient submits it, because the URL loses its fragment. */
@@ -92,11 +93,13 @@ function renderPage() {
 
 function handleStateChange() {
   const ownerId = getOwnerId(getState());
+  const isFirstState = shownOwnerId === null;
   // A dialog that one patient opened must not act for another.
   if (ownerId !== shownOwnerId) closeDialog();
   if (hadStorageFailed && !hasStorageFailed()) refreshState();
   [shownOwnerId, hadStorageFailed] = [ownerId, hasStorageFailed()];
   resumeRevocations();
+  if (isFirstState) restoreRevocations();
   resumePendingWork();
   resumeRecoverySetup();
   renderPage();
@@ -119,7 +122,6 @@ async function startPortal() {
   ignoreDoubleTaps();
   observePersistence();
   await openStore(handleStateChange);
-  restoreRevocations();
   registerServiceWorker();
   window.addEventListener('hashchange', () => {
     readFragment();

@@ -1,4 +1,4 @@
-// Revocations. Each is sent at once from memory, whatever happens to the stored record or its key, until
+// Revocations. Each is sent from memory, whatever happens to the stored record or its key, until
 // it is settled: acknowledged, finally rejected, or covered by an acknowledged one that was signed later.
 //
 // The nonce identifies a revocation. A new signature after a restore keeps it, so all tabs send the
@@ -19,6 +19,8 @@ import { addOutcome, addPendingWrite, commitWrite, isPending, recordReceipt } fr
 const BACKUP_KEY_PREFIX = 'revocation/1/';
 const MAX_SETTLED_COUNT = 100;
 const RETRY_INTERVAL_MS = 1_000;
+// A revocation is stored before it is sent, unless IndexedDB takes longer than this.
+const STORAGE_TIMEOUT_MS = 500;
 
 // revocationsByNonce has those that this tab is sending.
 const revocationsByNonce = new Map();
@@ -62,8 +64,11 @@ export async function revokeConsent(studyId, { removesKey = false, state = getSt
     studyId, removesKey: removesKey || covered.some((other) => other.removesKey), coveredNonces: covered.map(getNonce),
     signed: await signRevocation(state.identity, studyId),
   });
+  saveBackup(write);
+  const storing = storeRevocation(write);
+  await Promise.race([storing, sleep(STORAGE_TIMEOUT_MS)]);
   startRevocation(write);
-  await storeRevocation(write);
+  await storing;
 }
 
 /** Starts sending the record's revocations, unless this tab already does. */
