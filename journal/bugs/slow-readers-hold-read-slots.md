@@ -6,4 +6,4 @@
 - **Cause:** A call kept its slot while it waited for memory, and all public reads shared the slots.
 - **Fix:** Audits and lists have separate lanes, and a call gives up its slot while it waits for memory or for its client (03b5111).
 - **Test:** `TestSlowReadersOfTheCatalogDoNotBlockOthers` and `TestFullPoolDelaysNoOtherLaneOrRole`. The case passes. The tests were not run without the fix.
-- **Cost:** Under contention, a public response that takes more than 1 s loses its connection.
+- **Cost:** Under contention, a public response that takes more than 1 s may lose its connection.

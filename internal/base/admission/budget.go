@@ -25,6 +25,15 @@ type Holder interface {
 	EvictIfStalled() bool
 }
 
+// LeaseHolder is a Holder whose client can open any number of connections, so that no minimum rate would free memory.
+// The oldest transfers that fit in half of a Budget are evicted only if stalled, so slow ones complete in turn.
+// The other half stays available to fast ones.
+type LeaseHolder interface {
+	Holder
+	// EvictIfExpired ends the transfer if its lease has expired, whatever its progress. It must not block.
+	EvictIfExpired() bool
+}
+
 // Budget bounds the memory of transfers in progress. A transfer is charged as its bytes
 // arrive, so a slow one displaces no other with memory that it has not filled.
 //
@@ -38,6 +47,8 @@ type Budget struct {
 	mutex     sync.Mutex
 	freeBytes int64
 	holders   map[*Reservation]struct{}
+	// startedCount transfers have been charged.
+	startedCount uint64
 	// waiters have started transfers first, those nearest to their end first, and then the others by queueTime.
 	waiters      []*Reservation
 	evictionTime time.Time
@@ -58,6 +69,8 @@ type Reservation struct {
 	budget                       *Budget
 	holder                       Holder
 	chargedBytes, remainingBytes int64
+	// startIndex orders the transfers by their first charge.
+	startIndex uint64
 	// granted receives nil when a waiter has been charged requestedBytes, or ErrTooManyWaiters.
 	requestedBytes int64
 	granted        chan error
@@ -133,6 +146,8 @@ func (r *Reservation) chargeOrEnqueue(byteCount int64) (isCharged bool) {
 func (r *Reservation) chargeRequestedBytes() {
 	if r.chargedBytes == 0 {
 		r.budget.holders[r] = struct{}{}
+		r.startIndex = r.budget.startedCount
+		r.budget.startedCount++
 	}
 	r.budget.freeBytes -= r.requestedBytes
 	r.remainingBytes -= r.requestedBytes
@@ -209,9 +224,17 @@ func (b *Budget) evictStalledHolders() {
 		}
 	}
 	b.mutex.Unlock()
+	slices.SortFunc(candidates, func(a, b Reservation) int { return cmp.Compare(a.startIndex, b.startIndex) })
+	isExempt, exemptBytes := make(map[uint64]bool), int64(0)
+	for _, r := range candidates {
+		if totalBytes := exemptBytes + r.chargedBytes + r.remainingBytes; totalBytes <= b.limitBytes/2 {
+			isExempt[r.startIndex], exemptBytes = true, totalBytes
+		}
+	}
 	slices.SortFunc(candidates, func(a, b Reservation) int { return cmp.Compare(b.chargedBytes, a.chargedBytes) })
 	for _, r := range candidates {
-		if missingBytes > 0 && r.holder.EvictIfStalled() {
+		lease, hasLease := r.holder.(LeaseHolder)
+		if missingBytes > 0 && (r.holder.EvictIfStalled() || hasLease && !isExempt[r.startIndex] && lease.EvictIfExpired()) {
 			missingBytes -= r.chargedBytes
 		}
 	}

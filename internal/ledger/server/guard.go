@@ -49,6 +49,7 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	call := &admittedCall{policy: p, pool: g.pools.getPool(p.lane, role)}
+	call.lease.Connection = httpserver.GetCall(r.Context())
 	defer call.finishCall()
 	if slices.Contains(pki.ClientRoles, role) && p.lane != consentLane {
 		if err := call.chargeCaller(getCaller(r.Context()).Name); err != nil {

@@ -11,12 +11,17 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 )
 
+// An anonymous body keeps its lease while it arrives at a rate that transfers all of it in leasedBodyDuration.
+// That is below the time for which a batch waits for memory.
+const leasedBodyDuration = 10 * time.Second
+
 func (c *admittedCall) wrapBody(r *http.Request) io.ReadCloser {
 	body, maxBytes := &requestBody{ReadCloser: r.Body, ctx: r.Context(), call: c, transfer: httpserver.GetCall(r.Context())}, int64(c.maxRequestBytes)
 	if r.ContentLength >= 0 {
 		maxBytes = min(maxBytes, r.ContentLength)
 	}
 	if c.memory != nil && maxBytes > unchargedBytes {
+		body.maxBytes = maxBytes
 		c.request = c.newReservation(body, maxBytes*requestMemoryFactor)
 	}
 	return body
@@ -28,14 +33,20 @@ type requestBody struct {
 	ctx      context.Context
 	call     *admittedCall
 	transfer *httpserver.Call
+	maxBytes int64
 	hasLease bool
 	// isCharging is set while the body may wait for memory, which is not its client's fault.
 	isCharging atomic.Bool
 }
 
-// EvictIfStalled implements admission.Holder. The lease covers an anonymous body until it is complete.
+// EvictIfStalled implements admission.Holder.
 func (b *requestBody) EvictIfStalled() bool {
-	return !b.isCharging.Load() && (b.call.lease.EvictIfStalled() || b.transfer.EvictIfStalled())
+	return !b.isCharging.Load() && b.transfer.EvictIfStalled()
+}
+
+// EvictIfExpired implements admission.LeaseHolder. The lease covers an anonymous body until it is complete.
+func (b *requestBody) EvictIfExpired() bool {
+	return !b.isCharging.Load() && b.call.lease.EvictIfExpired()
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
@@ -43,7 +54,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, errInterrupted
-	case count > 0 && b.call.request != nil && b.chargeBytes(int64(count)*requestMemoryFactor) != nil:
+	case count > 0 && b.call.request != nil && b.chargeBytes(int64(count)) != nil:
 		return 0, errBusy
 	case err != nil:
 		b.call.lease.EndTransfer()
@@ -61,6 +72,17 @@ func (b *requestBody) chargeBytes(byteCount int64) error {
 	if err := b.ctx.Err(); err != nil {
 		return err
 	}
+	b.call.lease.ExtendTransfer(leasedBodyDuration / time.Duration(b.maxBytes) * time.Duration(byteCount))
+	memoryBytes := byteCount * requestMemoryFactor
+	if b.call.lane == consentLane {
+		if b.call.request.TryGrow(memoryBytes) {
+			return nil
+		}
+		if !b.transfer.TryPauseBody() {
+			return errBusy
+		}
+		defer b.transfer.ResumeBody()
+	}
 	b.isCharging.Store(true)
 	defer func(startTime time.Time) {
 		b.call.lease.ExtendTransfer(time.Since(startTime))
@@ -72,5 +94,5 @@ func (b *requestBody) chargeBytes(byteCount int64) error {
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, b.call.getQueueTimeout())
 	defer cancel()
-	return b.call.request.Grow(ctx, byteCount)
+	return b.call.request.Grow(ctx, memoryBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -110,4 +111,45 @@ func TestStreamMessageWaitsForMemory(t *testing.T) {
 		})
 		require.ErrorIs(t, err, errBusy)
 	})
+}
+
+// steadyBody returns remainingBytes at bytesPerSecond.
+type steadyBody struct{ remainingBytes, bytesPerSecond int }
+
+func (b *steadyBody) Read(buffer []byte) (int, error) {
+	count := min(len(buffer), b.remainingBytes)
+	if count == 0 {
+		return 0, io.EOF
+	}
+	b.remainingBytes -= count
+	time.Sleep(time.Duration(count) * time.Second / time.Duration(b.bytesPerSecond))
+	return count, nil
+}
+
+// countCompletedBatches uploads batchCount batches of the maximum size at once, each within duration.
+func countCompletedBatches(t *testing.T, batchCount int, duration time.Duration) int {
+	var completedCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		var all pools
+		var uploads sync.WaitGroup
+		for range batchCount {
+			uploads.Go(func() {
+				body := &steadyBody{batchRequestBytes, batchRequestBytes / int(duration.Seconds())}
+				if receiveBody(t.Context(), &all, rpc.PatientServiceWriteBatchProcedure, pki.Identity{}, body) == nil {
+					completedCount.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		uploads.Wait()
+	})
+	return int(completedCount.Load())
+}
+
+func TestSteadyBatchesBeyondTheBudgetCompleteInTurn(t *testing.T) {
+	require.Equal(t, 36, countCompletedBatches(t, 36, 4*time.Second))
+}
+
+func TestOldestSlowBatchesComplete(t *testing.T) {
+	require.GreaterOrEqual(t, countCompletedBatches(t, 48, time.Minute), int(consentLane.memoryBytes/2/requestMemoryFactor/batchRequestBytes))
 }

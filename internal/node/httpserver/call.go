@@ -125,6 +125,23 @@ func (c *Call) ProtectConnection() (release func()) {
 	return func() { c.connection.protectedCount.Add(-1) }
 }
 
+// TryPauseBody reports whether the call may leave its body unread until ResumeBody.
+// It may not if that could fill the connection's receive window, and so block the other calls.
+func (c *Call) TryPauseBody() bool {
+	if c == nil || c.connection.pausedBodyCount.Add(1) < streamWindowsPerConnection {
+		return true
+	}
+	c.ResumeBody()
+	return false
+}
+
+// ResumeBody follows a successful TryPauseBody.
+func (c *Call) ResumeBody() {
+	if c != nil {
+		c.connection.pausedBodyCount.Add(-1)
+	}
+}
+
 // EndWhenBlocked ends the call once one read or write has been blocked for timeout, unless the kernel
 // is still delivering earlier output. It returns then, or when ctx ends.
 func (c *Call) EndWhenBlocked(ctx context.Context, timeout time.Duration) {

@@ -34,6 +34,8 @@ type connection struct {
 	isClosed  atomic.Bool
 	// protectedCount is the number of calls within Call.ProtectConnection.
 	protectedCount atomic.Int64
+	// pausedBodyCount is the number of calls between Call.TryPauseBody and Call.ResumeBody.
+	pausedBodyCount atomic.Int64
 
 	mutex sync.Mutex
 	// processingCount of the calls in progress do not wait for the client.

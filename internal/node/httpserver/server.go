@@ -42,6 +42,8 @@ const (
 	anonymousFrameBytes   = 16 << 10
 	anonymousWindowBytes  = 64 << 10
 	credentialWindowBytes = 1 << 20
+	// streamWindowsPerConnection is the receive window of a connection, in those of its streams.
+	streamWindowsPerConnection = 4
 )
 
 // Config holds the parameters of New.
@@ -117,7 +119,7 @@ func (s *Server) newStreamServer(frameBytes, windowBytes int) streamServer {
 			MaxConcurrentStreams: 1024, MaxReadFrameSize: frameBytes,
 			// A call that waits for memory leaves its body unread. The connection's
 			// window is larger than a stream's, so that other calls still proceed.
-			MaxReceiveBufferPerStream: windowBytes, MaxReceiveBufferPerConnection: 4*windowBytes - 1,
+			MaxReceiveBufferPerStream: windowBytes, MaxReceiveBufferPerConnection: streamWindowsPerConnection*windowBytes - 1,
 		},
 		// Any client can cause protocol errors, so they are not worth a warning.
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
