@@ -261,10 +261,12 @@ type Probe struct {
 	// A log write of the sender has been in flight for more than a tick. Its votes and acknowledgements wait for it.
 	WriteSlow bool `protobuf:"varint,80,opt,name=write_slow,json=writeSlow,proto3" json:"write_slow,omitempty"`
 	// The sender is recovering, and would take part in Raft at once if there were no leader.
-	ReadyForElection bool     `protobuf:"varint,81,opt,name=ready_for_election,json=readyForElection,proto3" json:"ready_for_election,omitempty"`
-	Term             uint64   `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
-	LastEntry        *EntryID `protobuf:"bytes,15,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	AppliedIndex     uint64   `protobuf:"varint,16,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	ReadyForElection bool `protobuf:"varint,81,opt,name=ready_for_election,json=readyForElection,proto3" json:"ready_for_election,omitempty"`
+	// The sender is transferring a snapshot to the recipient.
+	SendingSnapshot bool     `protobuf:"varint,83,opt,name=sending_snapshot,json=sendingSnapshot,proto3" json:"sending_snapshot,omitempty"`
+	Term            uint64   `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	LastEntry       *EntryID `protobuf:"bytes,15,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	AppliedIndex    uint64   `protobuf:"varint,16,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Upper bound on the ledger position after the sender's whole log is applied.
 	// Unset while it has a leader, and both it and the recipient take part in Raft.
 	MaxPosition uint64 `protobuf:"varint,17,opt,name=max_position,json=maxPosition,proto3" json:"max_position,omitempty"`
@@ -429,6 +431,13 @@ func (x *Probe) GetWriteSlow() bool {
 func (x *Probe) GetReadyForElection() bool {
 	if x != nil {
 		return x.ReadyForElection
+	}
+	return false
+}
+
+func (x *Probe) GetSendingSnapshot() bool {
+	if x != nil {
+		return x.SendingSnapshot
 	}
 	return false
 }
@@ -1418,7 +1427,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd6\t\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\n" +
+	"\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1439,7 +1449,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x0fmodels_repaired\x18\r \x01(\bR\x0emodelsRepaired\x12\x1d\n" +
 	"\n" +
 	"write_slow\x18P \x01(\bR\twriteSlow\x12,\n" +
-	"\x12ready_for_election\x18Q \x01(\bR\x10readyForElection\x12\x12\n" +
+	"\x12ready_for_election\x18Q \x01(\bR\x10readyForElection\x12)\n" +
+	"\x10sending_snapshot\x18S \x01(\bR\x0fsendingSnapshot\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"last_entry\x18\x0f \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tlastEntry\x12#\n" +

@@ -25,20 +25,24 @@ func (c *Core) getPastCommitIndex(ageTicks uint64) uint64 {
 // ShouldDelayBulkWrites reports whether replicas have not applied what was committed
 // applyLagTicks ago. Raft paces writes only by the logs, but a new leader serves only after
 // it has applied its log, and a lagging follower cannot verify or read. A silent voter does
-// not count as lagging, and a minority that has stopped applying, or waits for its log, delays no other replica.
+// not count as lagging, and one that has stopped applying, or waits for its log, only if the majority needs it.
 func (c *Core) ShouldDelayBulkWrites() bool {
 	oldestCommit := c.getPastCommitIndex(applyLagTicks - 1)
 	if c.applies.appliedIndex < oldestCommit && !c.isWriteSlow() {
 		return true
 	}
-	voterCount, stalledCount := 0, 0
+	voterCount, stalledCount, silentCount := 0, 0, 0
 	for _, member := range c.membership.members {
 		if !member.Voter {
 			continue
 		}
 		voterCount++
 		p := c.findPeer(member.Name)
-		if status := c.getFreshStatus(p); status == nil || status.AppliedIndex >= oldestCommit {
+		status := c.getFreshStatus(p)
+		if status == nil && member.Name != c.name {
+			silentCount++
+		}
+		if status == nil || status.AppliedIndex >= oldestCommit {
 			continue
 		}
 		if c.now-p.appliedAt < applyStallTimeout && !p.status.WriteSlow {
@@ -46,5 +50,5 @@ func (c *Core) ShouldDelayBulkWrites() bool {
 		}
 		stalledCount++
 	}
-	return stalledCount > 0 && 2*(voterCount-stalledCount) <= voterCount
+	return stalledCount > 0 && 2*(voterCount-stalledCount-silentCount) <= voterCount
 }

@@ -30,6 +30,8 @@ func TestBulkWritesWaitForVotersThatStillApply(t *testing.T) {
 	c.findPeer("b").status.AppliedIndex, c.findPeer("b").appliedAt = 99, -applyStallTimeout
 	require.True(t, c.ShouldDelayBulkWrites(), "a stalled majority")
 	c.findPeer("c").status = nil
+	require.True(t, c.ShouldDelayBulkWrites(), "a stalled voter beside a silent one")
+	c.findPeer("b").status.AppliedIndex = 100
 	require.False(t, c.ShouldDelayBulkWrites(), "a silent voter")
 	c.applies.appliedIndex = 99
 	require.True(t, c.ShouldDelayBulkWrites(), "this replica")

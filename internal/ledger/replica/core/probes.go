@@ -16,6 +16,7 @@ func (c *Core) sendProbe(recipient *peer) {
 	probe := c.newProbe()
 	probe.RecipientIncarnation, probe.RecipientAppliedIndex = recipient.incarnation, recipient.appliedIndex
 	probe.WriteSlow, probe.ReadyForElection = c.isWriteSlow(), c.isReadyForElection()
+	probe.SendingSnapshot = c.snapshotRecipients[c.latestMembership.findByName(recipient.name).GetRaftId()]
 	probe.BaseRoundTripNs = int64(recipient.delay.baseRoundTrip)
 	probe.Root, probe.EchoRoot = c.roots.root, recipient.echoRoot
 	if last := recipient.lastProbe; last != nil {

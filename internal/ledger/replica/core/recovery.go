@@ -39,7 +39,7 @@ type recovery struct {
 	description string
 	// When the phase began, and how long phaseCatchingUp may last without progress.
 	startedAt, timeout time.Duration
-	// diskDelay extends timeout by the time for which phaseCatchingUp has waited for the slow disks of a quorum.
+	// diskDelay extends timeout by the time for which phaseCatchingUp has waited for the slow disks of a quorum, or for a snapshot.
 	diskDelay time.Duration
 	// leaderFoundAt is when phaseCatchingUp first had a leader, or 0.
 	leaderFoundAt time.Duration
@@ -107,7 +107,7 @@ func (c *Core) tickRecovery() {
 	if r.leaderFoundAt == 0 && c.node.BasicStatus().Lead != raft.None {
 		r.leaderFoundAt = c.now
 	}
-	if c.isQuorumWriting() {
+	if c.isQuorumWriting() || c.isWaitingForSnapshot() {
 		r.diskDelay += TickInterval
 	}
 	timeout := r.timeout + r.diskDelay

@@ -21,6 +21,26 @@ func (c *Core) requestSnapshot(message *raftpb.Message) {
 	})
 }
 
+// isWaitingForSnapshot reports whether this replica's leader is sending it a snapshot, or
+// whether it leads and every quorum of the active voters includes the recipient of one.
+func (c *Core) isWaitingForSnapshot() bool {
+	if c.leadership == nil {
+		return c.getFreshStatus(c.findPeer(c.findLeader().name)).GetSendingSnapshot()
+	}
+	currentCount, recipientCount := 1, 0
+	for _, member := range c.membership.members {
+		switch {
+		case !member.Voter || !c.getFreshStatus(c.findPeer(member.Name)).GetActive():
+		case c.snapshotRecipients[member.RaftId]:
+			recipientCount++
+		default:
+			currentCount++
+		}
+	}
+	quorum := c.membership.getQuorum()
+	return currentCount < quorum && currentCount+recipientCount >= quorum
+}
+
 // FinishSnapshot reports the outcome of a SnapshotTask.
 func (c *Core) FinishSnapshot(task SnapshotTask, delivered bool) {
 	delete(c.snapshotRecipients, task.Header.ToRaftId)

@@ -59,7 +59,7 @@ func (p *process) stepCore(input func()) {
 	}
 	p.startStorageTasks(output)
 	for _, task := range output.Snapshots {
-		p.scheduleInput(c.DrawDuration(maxSnapshotDuration), func() { p.sendSnapshot(task) })
+		p.scheduleInput(p.replica.SnapshotDelay+c.DrawDuration(maxSnapshotDuration), func() { p.sendSnapshot(task) })
 	}
 	if output.Deadline != 0 && output.Deadline != p.deadline {
 		p.scheduleInput(p.startedAt+output.Deadline-c.now, func() {})

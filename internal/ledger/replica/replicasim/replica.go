@@ -35,6 +35,8 @@ type Replica struct {
 	DiskStalled bool
 	// RefusesSnapshots fails the snapshots to the replica, as a disk below its reserve does.
 	RefusesSnapshots bool
+	// SnapshotDelay lengthens the transfer of each snapshot from the replica.
+	SnapshotDelay time.Duration
 	// CommandApplyLatency is the time that applying one command takes.
 	CommandApplyLatency time.Duration
 	// ModelsMissing keeps a learner from being promoted.

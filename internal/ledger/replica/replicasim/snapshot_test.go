@@ -1,0 +1,26 @@
+package replicasim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestColdStartSendsASlowSnapshotOnce(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 40 * time.Second} {
+		forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+			sender, recipient := s.Replicas[0], s.Replicas[1]
+			recipient.CrashProcess()
+			s.enrollPatients(sender, 600)
+			s.RunFor(5 * time.Second)
+			s.Replicas[2].CrashProcess()
+			sender.SnapshotDelay = delay
+			restartProcess(sender)
+			recipient.StartProcess()
+			s.waitUntil(5*delay+requestTimeout, func() bool { return sender.GetStatus().Serving && recipient.GetStatus().Serving })
+			require.Equal(t, 1, recipient.ReceivedSnapshotCount)
+			s.checkHistory(sender, recipient)
+		})
+	}
+}
