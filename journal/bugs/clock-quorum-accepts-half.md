@@ -6,4 +6,4 @@
 - **Cause:** The quorum was `(n+1)/2`.
 - **Fix:** It is `n/2+1` of the voters and of the learners that have ever started.
 - **Test:** `TestHalfOfTheClocksDoNotSetLedgerTime` failed without the fix.
-- **Cost:** With three voters and a learner, rounds stop while two of the four are down.
+- **Cost:** Rounds stopped while half of the members were down, until [a later fix](stopped-learner-stops-ledger-time.md).

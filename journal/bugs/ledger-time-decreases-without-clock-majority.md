@@ -6,4 +6,4 @@
 - **Cause:** Without a confirmed clock, reads reported the time of the last entry.
 - **Fix:** A replica keeps the time at which its confirmation ended. The leader stores that time in an entry, and the current time every 5 s while idle. Such an entry has no record, and all releases apply it alike.
 - **Test:** `TestLedgerTimeDoesNotDecreaseWithoutClockMajority` failed without the fix. `TestWritesCommitAtUnchangedTimeWithoutClockMajority` required the time of the last record, which was this bug. It now requires the time at which the clock stopped, within 10 s of the fault.
-- **Cost:** An idle cluster writes one entry every 5 s. If the replicas restart and then have no clock majority, the reported time can still be up to 5 s before the last one. Closing that gap needs an fsync for each read.
+- **Cost:** An idle cluster writes one entry every 5 s. Restarts needed [a later fix](ledger-time-decreases-across-replicas.md).

@@ -9,7 +9,8 @@ import (
 // CommitTime commits an entry without commands, which only advances ledger time.
 // It returns once the local ledger has applied it.
 func (r *Replica) CommitTime(ctx context.Context) error {
-	proposal := &peerv1.Proposal{Priority: peerv1.Priority_PRIORITY_CONSENT}
+	// The default priority is that of rounds, so reads do not wait behind queued consent writes.
+	proposal := new(peerv1.Proposal)
 	if _, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}}); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (s *server) authorizeSignedAudit(ctx context.Context, signed *fedfencev1.Si
 	if err := s.checkKeyGeneration(request); err != nil {
 		return nil, err
 	}
-	nowMs, _ := s.replica.GetLedgerTime()
+	nowMs := s.ledger.GetState().TimeMs
 	if request.IssuedAtMs < nowMs-protocol.AuditRequestLifetimeMs || request.IssuedAtMs > nowMs+protocol.AuditRequestLifetimeMs {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED,
 			"audit request was issued at %d, more than %d ms from ledger time %d", request.IssuedAtMs, protocol.AuditRequestLifetimeMs, nowMs)

@@ -27,7 +27,7 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 	if err := getAdmittedCall(ctx).chargeCaller(string(patient[:]) + string(key)); err != nil {
 		return nil, err
 	}
-	nowMs, _ := s.replica.GetLedgerTime()
+	nowMs := s.ledger.GetState().TimeMs
 	response, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
 		return r.ListDeviceMandates(patient, key, nowMs)
 	})

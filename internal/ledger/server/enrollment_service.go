@@ -81,7 +81,12 @@ func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
 // rotation names its generation. The request ID makes concurrent repetitions one command.
 // revocationCount is that of the key which verified the code.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, revocationCount int, generation uint32, publicKey []byte) (uint32, error) {
-	if nowMs, _ := s.replica.GetLedgerTime(); nowMs >= code.getExpiryMs() {
+	if estimateMs, _ := s.replica.GetLedgerTime(); estimateMs >= code.getExpiryMs() {
+		if err := s.timeCommits.awaitBarrier(ctx, 0, s.commitTime); err != nil {
+			return 0, err
+		}
+	}
+	if nowMs := s.ledger.GetState().TimeMs; nowMs >= code.getExpiryMs() {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
 		rejection.TimeMs = nowMs
 		return 0, newRejectionError(rejection)

@@ -61,7 +61,11 @@ func (s *server) scheduleCall(ctx context.Context, request connect.AnyRequest, n
 		return nil, errBusy
 	}
 	if call.lane.beginsWithBarrier {
-		if err := s.awaitBarrier(ctx); err != nil {
+		awaitBarrier := s.awaitBarrier
+		if reportsLedgerTime(request.Spec().Procedure) {
+			awaitBarrier = s.awaitCurrentTime
+		}
+		if err := awaitBarrier(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -132,7 +132,7 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
 	var audit *fedfencev1.GetAuditResponse
 	err := s.runAudit(ctx, request, protocol.ResourceAudit, func(patient protocol.PatientID) (err error) {
-		nowMs, _ := s.replica.GetLedgerTime()
+		nowMs := s.ledger.GetState().TimeMs
 		audit, err = readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.GetAuditResponse, error) {
 			if request.GetOmitsContributions() {
 				return r.GetConsentHistory(ctx, patient, nowMs, request.GetPageToken())

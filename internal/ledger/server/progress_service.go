@@ -59,7 +59,10 @@ func (s *progressService) GetRoundProgress(ctx context.Context, request *fedfenc
 		endedNumber--
 	}
 	response.LacksDiskSpace = <-lacksDiskSpace
-	response.TimeMs, _ = s.replica.GetLedgerTime()
+	if err := s.awaitCurrentTime(ctx); err != nil {
+		return nil, err
+	}
+	response.TimeMs = s.ledger.GetState().TimeMs
 	return response, s.addDiagnostics(ctx, response, endedNumber)
 }
 

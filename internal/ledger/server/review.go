@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
@@ -36,18 +35,9 @@ func (s studyService) GetClusterInfo(ctx context.Context, request *fedfencev1.Ge
 	return &fedfencev1.GetClusterInfoResponse{CompleteBeforeMs: new(s.ledger.GetState().TimeMs), Cluster: s.getClusterInfo()}, nil
 }
 
-// timeCommitDelay bounds the rate of the log entries that anyone can cause with commits_time.
-const timeCommitDelay = 50 * time.Millisecond
-
-func (s *server) commitTime() error {
-	time.Sleep(timeCommitDelay)
-	// Closing the replica ends the call.
-	return s.majority.runWhileReachable(context.Background(), s.replica.CommitTime)
-}
-
 func (s *server) getClusterInfo() *fedfencev1.ClusterInfo {
-	nowMs, _ := s.replica.GetLedgerTime()
-	return s.ledger.GetState().GetClusterInfo(nowMs)
+	state := s.ledger.GetState()
+	return state.GetClusterInfo(state.TimeMs)
 }
 
 func (s operatorService) MarkBenchmarkCluster(ctx context.Context, request *fedfencev1.MarkBenchmarkClusterRequest) (*fedfencev1.MarkBenchmarkClusterResponse, error) {

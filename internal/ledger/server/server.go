@@ -82,6 +82,7 @@ type server struct {
 
 	majority        majorityMonitor
 	timeCommits     sharedBarrier
+	timeRefreshes   timeRefreshes
 	nextDelayReport atomic.Pointer[delayReport]
 	// draining ends when the node begins to shut down.
 	draining    context.Context

@@ -60,19 +60,27 @@ func (c *Core) updateClock() {
 	}
 	c.clock.floorAt = c.now
 	var samples []clockSample
-	if hasClock(c.latestMembership.findByName(c.name)) {
-		samples = append(samples, clockSample{originMs: c.wallTimeMs - c.now.Milliseconds()})
+	voterCount := 0
+	addSample := func(name string, sample clockSample) {
+		member := c.latestMembership.findByName(name)
+		if hasClock(member) {
+			samples = append(samples, sample)
+		}
+		if member.GetVoter() {
+			voterCount++
+		}
 	}
+	addSample(c.name, clockSample{originMs: c.wallTimeMs - c.now.Milliseconds()})
 	for _, p := range c.peers {
-		if c.now < p.clockSample.validUntil && hasClock(c.latestMembership.findByName(p.name)) {
-			samples = append(samples, p.clockSample)
+		if c.now < p.clockSample.validUntil {
+			addSample(p.name, p.clockSample)
 		}
 	}
 	slices.SortStableFunc(samples, func(a, b clockSample) int { return cmp.Compare(a.originMs, b.originMs) })
 	for rank := range samples {
 		// Visit the median first, then its neighbors on alternating sides.
 		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
-		if countAgreeingSamples(samples, index) >= c.getClockQuorum() {
+		if countAgreeingSamples(samples, index) >= c.getClockQuorum(len(samples), voterCount) {
 			c.clock.clockSample = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
 			return
 		}
@@ -81,12 +89,16 @@ func (c *Core) updateClock() {
 
 // getClockQuorum counts learners too: replicas that rejoin after losing their disks
 // leave fewer voters, among which a minority of wrong clocks could be a majority.
-func (c *Core) getClockQuorum() int {
+// Exactly half suffice if they are all the sampled clocks and include a majority of the voters.
+func (c *Core) getClockQuorum(sampleCount, sampledVoterCount int) int {
 	count := 0
 	for _, member := range c.latestMembership.members {
 		if hasClock(member) {
 			count++
 		}
+	}
+	if 2*sampleCount == count && sampledVoterCount >= c.latestMembership.getQuorum() {
+		return sampleCount
 	}
 	return count/2 + 1
 }

@@ -107,3 +107,26 @@ func TestLedgerTimeThatIsAheadAdvancesAndConverges(t *testing.T) {
 		require.Zero(t, s.Replicas[0].GetStatus().TimeAheadMs)
 	})
 }
+
+func TestStoppedLearnerDoesNotStopLedgerTime(t *testing.T) {
+	forEachSeed(t, []int{1, 3}, func(t *testing.T, s *simulation) {
+		learner := s.AddReplica()
+		learner.ModelsMissing = true
+		learner.StartProcess()
+		s.callReplica(s.Replicas[0], &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: &v1.Member{Name: learner.Name, Address: learner.Address}}})
+		s.waitUntil(requestTimeout, func() bool { return learner.GetStatus().Serving })
+		halfCount := len(s.Replicas) / 2
+		for _, replica := range s.Replicas[halfCount:] {
+			replica.ClockOffset = time.Hour
+		}
+		s.RunFor(15 * time.Second)
+		require.False(t, s.readClock(s.Replicas[0]).ClockConfirmed, "half of the clocks disagree")
+		for _, replica := range s.Replicas[halfCount:] {
+			replica.CrashProcess()
+		}
+		s.RunFor(15 * time.Second)
+		clock := s.readClock(s.Replicas[0])
+		require.True(t, clock.ClockConfirmed)
+		require.InDelta(t, s.GetTrueTimeMs(), clock.TimeMs, consent.MaxClockOffsetMs)
+	})
+}
