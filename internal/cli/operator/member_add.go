@@ -10,6 +10,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -32,6 +33,11 @@ learner, and votes when it has caught up. ADDRESS defaults to the cluster file's
 				}
 				if err := exchange.AddMember(ctx, member.Name, member.Address); err != nil {
 					return err
+				}
+				if !protocol.IsGateway(member.Name) {
+					if err := provision.RecordAdmittedLedger(command.GetClusterDirectory(cmd), exchange.Cluster(), member.Name); err != nil {
+						return fmt.Errorf("%s is a member, but recording that in the cluster directory failed: %w", member.Name, err)
+					}
 				}
 				return printMembers(ctx, cmd, exchange)
 			})

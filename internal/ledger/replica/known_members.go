@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -13,19 +16,26 @@ import (
 // knownMembers is what the replica has last written to Config.KnownMembersPath.
 type knownMembers struct {
 	voterNames atomic.Pointer[[]string]
+	// memberCount includes learners, whose removal must clear node.KnownMembers.AdmittedNames.
+	memberCount atomic.Int64
 	// mutex guards the file and the remaining fields.
-	mutex                     sync.Mutex
-	isWritten, hasWriteFailed bool
+	mutex                                sync.Mutex
+	isDamaged, isWritten, hasWriteFailed bool
 }
 
-// loadKnownMembers deletes a damaged file, which storeKnownMembers then writes again.
-func loadKnownMembers(config Config) node.KnownMembers {
-	known, err := node.LoadKnownMembers(config.KnownMembersPath, config.Cluster)
-	if err != nil {
-		config.Logger.Error("replacing the damaged names of the voters", "error", err, "removal_error", os.Remove(config.KnownMembersPath))
-		return node.KnownMembers{}
+// loadKnownMembers ignores a damaged file, which storeKnownMembers replaces. A read error may be transient, and
+// the file may be the only evidence of a rollback, so that counts as damage only while the others are a majority.
+func loadKnownMembers(config Config) (known node.KnownMembers, isDamaged bool, err error) {
+	if known, err = node.LoadKnownMembers(config.KnownMembersPath, config.Cluster); err == nil {
+		return known, false, nil
 	}
-	return known
+	known = node.KnownMembers{}
+	_, isReadError := errors.AsType[*fs.PathError](err)
+	if isReadError && (config.DetectOtherMajority == nil || !config.DetectOtherMajority(listPeerAddresses(config, known))) {
+		return known, false, fmt.Errorf("%w; if the error persists and the data directory is not an older copy, delete that file", err)
+	}
+	config.Logger.Error("ignoring the damaged names of the voters", "error", err)
+	return known, true, nil
 }
 
 func listPeerAddresses(config Config, known node.KnownMembers) []string {
@@ -52,7 +62,7 @@ func (k *knownMembers) listVoters(members []*v1.Member) (names, addresses []stri
 			names, addresses = append(names, member.Name), append(addresses, member.Address)
 		}
 	}
-	return names, addresses, !slices.Equal(names, previousNames)
+	return names, addresses, !slices.Equal(names, previousNames) || int64(len(members)) != k.memberCount.Load()
 }
 
 // storeKnownMembers follows the applied membership. Until the replica serves, that may be an old one.
@@ -69,12 +79,16 @@ func (r *Replica) storeKnownMembers(isPeriodic bool) {
 	if !hasChanged && known.isWritten {
 		return
 	}
+	if known.isDamaged {
+		_ = os.Remove(r.config.KnownMembersPath) // The update fails if the file remains.
+	}
 	err := node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, func(stored *node.KnownMembers) {
-		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames = names, addresses, state.AppliedIndex, nil
+		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames, stored.AdmittedNames = names, addresses, state.AppliedIndex, nil, nil
 	})
 	if err != nil && !known.hasWriteFailed {
 		r.config.Logger.Error("storing the names of the voters failed", "error", err)
 	}
 	known.voterNames.Store(&names)
-	known.isWritten, known.hasWriteFailed = err == nil, err != nil
+	known.memberCount.Store(int64(len(state.Membership.GetMembers())))
+	known.isDamaged, known.isWritten, known.hasWriteFailed = known.isDamaged && err != nil, err == nil, err != nil
 }

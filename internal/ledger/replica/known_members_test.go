@@ -133,8 +133,41 @@ func TestDamagedMembersFileIsReplaced(t *testing.T) {
 	c.stopServer(s)
 	require.NoError(t, os.WriteFile(s.config.KnownMembersPath, []byte("z"), 0o600))
 	c.startServer(s)
-	require.Eventually(t, func() bool {
+	c.waitUntilVotersAreStored(s)
+}
+
+func (c *testCluster) waitUntilVotersAreStored(s *testServer) {
+	require.Eventually(c.t, func() bool {
 		known, err := node.LoadKnownMembers(s.config.KnownMembersPath, s.config.Cluster)
 		return err == nil && len(known.VoterNames) == 3
 	}, testTimeout, 5*time.Millisecond)
+}
+
+func TestUnusedOriginalWaitsForLaterMembers(t *testing.T) {
+	c := &testCluster{t: t, ctx: t.Context(), nodes: nodetest.NewCluster(t, 1, 1)}
+	s := c.addServer(c.nodes.Ledgers[0])
+	require.NoError(t, replica.BootstrapDirectory(vfs.Default, s.config.Directory, s.node.Name, s.node.ListLedgerMembers()))
+	c.seeds = s.node.ListLedgerMembers()
+	added := c.addServer(c.nodes.AddNode(t, pki.RoleLedger))
+	c.startServer(s)
+	c.requireWaiting(s, "the addition of ledger-1")
+	c.startServer(added)
+	require.Eventually(t, s.IsServing, testTimeout, 5*time.Millisecond, "ledger-1 shows that it never was a member")
+}
+
+func TestUnreadableMembersFileIsReplacedOnlyBesideAMajority(t *testing.T) {
+	c := newTestCluster(t, 3, nil)
+	s := c.servers[0]
+	c.stopServer(s)
+	// Reading a directory fails with an I/O error.
+	require.NoError(t, os.RemoveAll(s.config.KnownMembersPath))
+	require.NoError(t, os.Mkdir(s.config.KnownMembersPath, 0o700))
+	s.config.DetectOtherMajority = func([]string) bool { return false }
+	_, err := replica.Start(s.config)
+	require.ErrorContains(t, err, s.config.KnownMembersPath)
+	require.DirExists(t, s.config.KnownMembersPath)
+
+	s.config.DetectOtherMajority = func([]string) bool { return true }
+	c.startServer(s)
+	c.waitUntilVotersAreStored(s)
 }

@@ -141,7 +141,10 @@ func Start(config Config) (*Replica, error) {
 	}
 	options := newStorageOptions(config.FS, config.Directory, config.Name)
 	options.Cluster, options.Logger = config.Cluster, config.Logger
-	known := loadKnownMembers(config)
+	known, isKnownDamaged, err := loadKnownMembers(config)
+	if err != nil {
+		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
+	}
 	if config.DetectOtherMajority != nil {
 		options.DetectOtherMajority = func() bool { return config.DetectOtherMajority(listPeerAddresses(config, known)) }
 	}
@@ -160,6 +163,7 @@ func Start(config Config) (*Replica, error) {
 		flushes:   make(chan struct{}, 1),
 		waiters:   map[uint64]chan *peerv1.Response{},
 	}
+	r.knownMembers.isDamaged = isKnownDamaged
 	r.knownMembers.voterNames.Store(&known.VoterNames)
 	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
 	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
@@ -168,7 +172,8 @@ func Start(config Config) (*Replica, error) {
 	r.core, err = core.New(core.Config{
 		Address:            config.Address,
 		Seeds:              config.Seeds,
-		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames),
+		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames, known.AdmittedNames),
+		AdmittedNames:      known.AdmittedNames,
 		KnownAppliedIndex:  known.AppliedIndex,
 		LacksKnownMembers:  config.KnownMembersPath != "" && known.FormatVersion == 0,
 		Ledger:             r.ledger,

@@ -181,13 +181,21 @@ func AddNode(directory string, planned Node) (string, error) {
 
 // recordAddedLedger notes name in the other ledgers' directories, whose data may predate it and may be installed later.
 func recordAddedLedger(directory string, cluster *protocol.Cluster, name string) error {
+	return updateOtherLedgers(directory, cluster, name, func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) })
+}
+
+// RecordAdmittedLedger notes in the other ledgers' directories that name has become a member.
+func RecordAdmittedLedger(directory string, cluster *protocol.Cluster, name string) error {
+	return updateOtherLedgers(directory, cluster, name, func(known *node.KnownMembers) { known.AdmittedNames = append(known.AdmittedNames, name) })
+}
+
+func updateOtherLedgers(directory string, cluster *protocol.Cluster, name string, update func(*node.KnownMembers)) error {
 	for _, server := range cluster.Ledgers {
 		nodeDirectory := GetNodePath(directory, server.Name)
 		if _, err := os.Stat(nodeDirectory); server.Name == name || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		addName := func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) }
-		if err := node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, addName); err != nil {
+		if err := node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, update); err != nil {
 			return err
 		}
 	}

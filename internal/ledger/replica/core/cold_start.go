@@ -3,7 +3,10 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -97,6 +100,9 @@ func (c *Core) evaluateColdStart() coldStart {
 	case result.isComplete && result.trustedVoterCount >= quorum && absentName == "":
 	case c.identity.RollbackSuspected && absentName != "":
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy, and may be older than the addition of " + absentName
+	case c.identity.Incarnation == 0 && absentName != "":
+		// The replica may have run from a copy of this directory.
+		result.blockingReason = "waiting for a leader or for all replicas: the data directory has never run, and may be older than the addition of " + absentName
 	case c.identity.RollbackSuspected && c.config.LacksKnownMembers && c.identity.Incarnation == 0 && quorum == 1:
 		result.blockingReason = "waiting for a leader: the data directory is a copy that has never run, and the cluster may have grown since"
 	case c.identity.RollbackSuspected && !result.isComplete:
@@ -119,6 +125,17 @@ func (c *Core) findAbsentKnownMember() string {
 		}
 	}
 	return ""
+}
+
+// checkAdmittedNames detects the rollback of a single voter, without which no admission commits.
+func (c *Core) checkAdmittedNames() {
+	// A crash may have lost the commit index of the admission.
+	hasPendingChange := slices.ContainsFunc(c.log.listEntriesAfter(c.applies.appliedIndex), func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+	for _, name := range c.config.AdmittedNames {
+		if !hasPendingChange && c.latestMembership.getQuorum() == 1 && c.latestMembership.findByName(name) == nil {
+			c.suspectRollback("the node directory remembers the admission of " + name)
+		}
+	}
 }
 
 // computeMaxPosition bounds the ledger position at the end of the log.

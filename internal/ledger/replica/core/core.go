@@ -43,6 +43,8 @@ type Config struct {
 	Seeds []*v1.Member
 	// KnownMemberNames come from outside the data directory, whose membership may be that of an older copy.
 	KnownMemberNames []string
+	// AdmittedNames, from the same source, are replicas that have become members.
+	AdmittedNames []string
 	// KnownAppliedIndex, from the same source, is an index that this replica has applied.
 	KnownAppliedIndex uint64
 	// LacksKnownMembers is set if that source is missing, as in the directories of earlier releases.
@@ -191,6 +193,7 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 	if c.log.getLastEntry().Index < config.KnownAppliedIndex {
 		c.suspectRollback("the node directory remembers a longer log")
 	}
+	c.checkAdmittedNames()
 	c.startProbing("start")
 	return c, nil
 }
