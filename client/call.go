@@ -107,6 +107,8 @@ type call struct {
 	observer          func(Attempt)
 	// checkAttempt, if set, runs before each attempt, except those of a consent write. Its error ends the call.
 	checkAttempt func(context.Context) error
+	// beforeWriteAttempt, if set, runs before each overlapping attempt of a consent write. It may cancel the call's context.
+	beforeWriteAttempt func()
 }
 
 // orderServers returns the servers in the order of the call's attempts. The order is random

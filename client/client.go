@@ -58,6 +58,9 @@ type Options struct {
 	// AttemptTimeout is how long a first attempt may make no progress, before the allowances
 	// for the link. It starts after any wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
+	// WriteWaitTimeout, if set, bounds how long a consent write waits in the queues of silent replicas.
+	// After that time from the start of the call, an attempt fails after 3.5 times AttemptTimeout.
+	WriteWaitTimeout time.Duration
 	// MaxPooledConnections bounds the pooled connections to one server. Audits and consent receipts use at most
 	// an eighth of them. The default is 256.
 	MaxPooledConnections int

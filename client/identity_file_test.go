@@ -97,6 +97,18 @@ func TestHolderOfTheLockSeesARevocationByAnotherProcess(t *testing.T) {
 	require.False(t, f.loadPatient().GetState().IsRevocationPending(protocol.AllStudies))
 }
 
+func TestRevocationIsSentAfterTheIdentityFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newSharedFile(t)
+	patient := f.loadPatient()
+	require.NoError(t, os.Rename(f.path, f.path+".moved"))
+	receipt, err := patient.Revoke(t.Context(), mockStudy)
+	require.NotNil(t, receipt)
+	require.ErrorContains(t, err, "no longer holds the patient's key")
+	require.NoError(t, os.Rename(f.path+".moved", f.path))
+	require.NoError(t, patient.ResendRevocations(t.Context()))
+}
+
 func TestSignedRevocationOfAnEarlierReleaseSurvivesARestore(t *testing.T) {
 	t.Parallel()
 	f := newSharedFile(t)

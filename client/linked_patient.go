@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -104,11 +105,39 @@ func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationReques
 	request := l.Patient.addRevocation(target)
 	l.Patient.saveBeforeSending()
 	receipts, err := l.sendRevocations(ctx, request, options)
-	// A storage failure matters only if the work is unfinished.
-	if storageErr := l.Patient.saveState(revocationStorageTimeout); err != nil {
+	switch storageErr := l.Patient.saveState(revocationStorageTimeout); {
+	case err != nil:
 		err = errors.Join(err, storageErr)
+	case storageErr != nil && l.isStoredAsPending(request):
+		err = fmt.Errorf("the mandates have ended, but the revocation is still stored as pending, and could end a later one: %w", storageErr)
 	}
 	return receipts, err
+}
+
+// isStoredAsPending reports whether a new process would send request, or one that it replaces.
+func (l *LinkedPatient) isStoredAsPending(request RevocationRequest) bool {
+	stored, _, _ := l.Patient.listStoredRequests() // An unreadable request is not sent.
+	return slices.ContainsFunc(request.listNonces(), PatientState{RevocationRequests: stored}.hasRevocation)
+}
+
+// isFinished reports whether another call has finished the request with nonce. The loss of the directory finishes none.
+func (l *LinkedPatient) isFinished(nonce protocol.ID) bool {
+	if directory := l.Patient.revocations; directory != nil {
+		if _, err := os.Stat(directory.path); err != nil {
+			return false
+		}
+	}
+	return !l.Patient.GetState().hasRevocation(nonce)
+}
+
+// recordAnswer needs no lock to end request in storage. Sending it again would end any mandate that was granted since.
+func (l *LinkedPatient) recordAnswer(request RevocationRequest) {
+	if l.Patient.revocations != nil {
+		answer := request
+		answer.Nonce, answer.ReplacedNonces, answer.IsAnswer = protocol.NewID(), request.listNonces(), true
+		l.Patient.applyRequest(answer)
+	}
+	l.Patient.applyUpdate(func(state *PatientState) { state.removeRevocation(request.Nonce) })
 }
 
 // sendRevocations also ends the mandates of which the device learns only from the ledger, except
@@ -143,7 +172,11 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 			}
 		}
 		if len(active) == 0 {
-			l.Patient.applyUpdate(func(state *PatientState) { state.removeRevocation(nonce) })
+			l.recordAnswer(request)
+			return receipts, nil
+		}
+		if l.isFinished(nonce) {
+			// The list may have a mandate that the patient granted after that.
 			return receipts, nil
 		}
 		if unsent = slices.DeleteFunc(active, func(mandate RevokedMandate) bool { return slices.Contains(request.Mandates, mandate) }); len(unsent) == 0 {

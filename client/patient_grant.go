@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -115,10 +116,10 @@ func (p *Patient) sendEarlierRevocations(ctx context.Context, request GrantReque
 	var receiptPositions []uint64
 	for _, earlier := range request.listPendingRevocations(decisionState) {
 		nonces = append(append(nonces, earlier.Nonce), earlier.ReplacedNonces...)
-		if findRequest(p.GetState().listRevocations(), earlier.Nonce) < 0 {
+		receipt, err := p.sendPendingRevocation(ctx, earlier, options)
+		if errors.Is(err, errNotPending) {
 			continue
 		}
-		receipt, err := p.sendRevocation(ctx, earlier, options)
 		if err != nil {
 			return 0, err
 		}
@@ -167,17 +168,25 @@ func (p *Patient) AcceptConflict(study uint32, currentPosition uint64) {
 	_ = p.updateState(func(state *PatientState) { state.advanceStudy(StudyConsent{Study: study, Position: currentPosition}) })
 }
 
-// FetchActiveExpiry returns the expiry of the patient's active mandate for study,
-// on whichever device it was granted. It returns 0 without one, or if its revocation is pending.
-func (p *Patient) FetchActiveExpiry(ctx context.Context, study *fedfencev1.Study, options ...CallOption) (expiryMs int64, err error) {
-	if len(GrantRequest{Study: study.GetId(), StudyName: study.GetName()}.listPendingRevocations(p.GetState())) > 0 {
-		return 0, nil
-	}
+// FetchDefaultExpiry returns the expiry of the patient's active mandate for study, on whichever device it was
+// granted, or fallbackMs without one. If a pending revocation will end that mandate, it returns the earlier of the two.
+func (p *Patient) FetchDefaultExpiry(ctx context.Context, study *fedfencev1.Study, fallbackMs int64, options ...CallOption) (expiryMs int64, err error) {
+	pending := GrantRequest{Study: study.GetId(), StudyName: study.GetName()}.listPendingRevocations(p.GetState())
 	audit, err := p.fetchConsentHistory(ctx, options)
-	for _, listed := range audit.GetMandates() {
-		if listed.GetMandate().GetStudyId() == study.GetId() && listed.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
-			expiryMs = listed.GetExpiryMs()
-		}
+	if err != nil {
+		return 0, err
 	}
-	return expiryMs, err
+	for _, listed := range audit.GetRevocations() {
+		pending = slices.DeleteFunc(pending, func(request RevocationRequest) bool { return bytes.Equal(request.Nonce[:], listed.GetNonce()) })
+	}
+	for _, listed := range audit.GetMandates() {
+		if listed.GetMandate().GetStudyId() != study.GetId() || listed.GetState() != fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+			continue
+		}
+		if len(pending) > 0 {
+			return min(listed.GetExpiryMs(), fallbackMs), nil
+		}
+		return listed.GetExpiryMs(), nil
+	}
+	return fallbackMs, nil
 }

@@ -48,12 +48,13 @@ func (p *Patient) revokeStudy(ctx context.Context, target RevocationRequest, opt
 		return nil, errKeyAbsent
 	}
 	defer p.trackRevocationCall()()
+	decisionState := p.GetState()
 	request := p.addRevocation(target)
 	if !request.needsLookup() {
 		_, _ = p.signRequest(request) // sendRevocation reports the error.
 	}
 	p.saveBeforeSending()
-	receipt, err := p.sendRevocation(ctx, request, options)
+	receipt, err := p.sendRevocationOrReplacement(ctx, request, decisionState, options)
 	return receipt, errors.Join(err, p.saveState(revocationStorageTimeout))
 }
 
@@ -79,9 +80,11 @@ func (p *Patient) ResendRevocations(ctx context.Context, options ...CallOption) 
 		case p.linked != nil:
 			_, sendErr = p.linked.sendRevocations(ctx, request, options)
 		default:
-			_, sendErr = p.sendRevocation(ctx, request, options)
+			_, sendErr = p.sendPendingRevocation(ctx, request, options)
 		}
-		err = errors.Join(err, sendErr)
+		if !errors.Is(sendErr, errNotPending) {
+			err = errors.Join(err, sendErr)
+		}
 	}
 	return errors.Join(err, p.saveState(revocationStorageTimeout))
 }
@@ -108,6 +111,10 @@ func (p *Patient) addRevocation(target RevocationRequest) RevocationRequest {
 		if request.coversRequest(earlier) {
 			request.ReplacedNonces = slices.Concat(request.ReplacedNonces, earlier.ReplacedNonces, []protocol.ID{earlier.Nonce})
 		}
+	}
+	if request.isForAllStudies() {
+		_, damagedNonces, _ := p.listStoredRequests() // An unlisted file only stays in the directory.
+		request.ReplacedNonces = append(request.ReplacedNonces, damagedNonces...)
 	}
 	if p.linked != nil && !request.needsLookup() {
 		request.Mandates = state.listRevokedMandates(request.Study)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -93,9 +94,11 @@ func (p *Patient) reloadStateLocked() error {
 		return nil
 	}
 	// A request is removed after its answer is stored, so this order misses neither.
-	requests, listErr := p.listStoredRequests()
-	if listErr != nil {
-		requests = mergeRequests(requests, p.state.RevocationRequests...)
+	requests, damagedNonces, listErr := p.listStoredRequests()
+	for _, known := range p.state.RevocationRequests {
+		if listErr != nil || slices.Contains(damagedNonces, known.Nonce) {
+			requests = mergeRequests(requests, known)
+		}
 	}
 	state, loadErr := p.store.LoadState()
 	if loadErr != nil {
@@ -107,15 +110,15 @@ func (p *Patient) reloadStateLocked() error {
 		!slices.EqualFunc(previous.listMandates(), p.state.listMandates(), func(a, b Mandate) bool { return a.Position == b.Position }) {
 		p.announceChangeLocked()
 	}
-	if err := errors.Join(listErr, loadErr); err != nil {
+	if err := errors.Join(listErr, loadErr, p.revocations.reportDamage(slices.DeleteFunc(damagedNonces, p.state.hasRevocation))); err != nil {
 		return fmt.Errorf("load patient state: %w", err)
 	}
 	return nil
 }
 
-func (p *Patient) listStoredRequests() ([]RevocationRequest, error) {
+func (p *Patient) listStoredRequests() (requests []RevocationRequest, damagedNonces []protocol.ID, err error) {
 	if p.revocations == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	return p.revocations.listRequests()
 }
@@ -127,6 +130,7 @@ func (p *Patient) combineState(stored PatientState, requests []RevocationRequest
 	for _, update := range updates {
 		update(&state)
 	}
+	state.applyAnswers()
 	return state
 }
 
@@ -177,6 +181,12 @@ func (p *Patient) saveRequests() error {
 	p.mutex.Unlock()
 	for _, request := range requests {
 		if err := p.revocations.writeRequest(request); err != nil {
+			// A full disk still permits the removal of answered requests.
+			for _, unsaved := range requests {
+				if unsaved.IsAnswer {
+					err = errors.Join(err, p.revocations.removeFiles(unsaved.ReplacedNonces...))
+				}
+			}
 			return err
 		}
 		p.mutex.Lock()
@@ -211,12 +221,16 @@ func (p *Patient) saveUpdates(updateCount int, lockTimeout time.Duration) (err e
 
 func (p *Patient) storeUpdates(updates []func(*PatientState), lockTimeout time.Duration) error {
 	var before, after []RevocationRequest
+	var finishedNonces []protocol.ID
 	var directoryErr error
 	err := p.store.UpdateState(lockTimeout, func(stored *PatientState) {
-		if before, directoryErr = p.listStoredRequests(); directoryErr != nil {
+		var damagedNonces []protocol.ID
+		if before, damagedNonces, directoryErr = p.listStoredRequests(); directoryErr != nil {
 			return
 		}
 		state := p.combineState(*stored, before, updates)
+		// A damaged file is removed with its signed write, or with the request that replaces it.
+		finishedNonces = slices.DeleteFunc(damagedNonces, func(nonce protocol.ID) bool { return !stored.hasRevocation(nonce) || state.hasRevocation(nonce) })
 		if p.revocations != nil {
 			after, state.RevocationRequests = state.RevocationRequests, nil
 			directoryErr = p.revocations.writeChangedRequests(before, after)
@@ -228,5 +242,5 @@ func (p *Patient) storeUpdates(updates []func(*PatientState), lockTimeout time.D
 	if err = cmp.Or(err, directoryErr); err != nil || p.revocations == nil {
 		return err
 	}
-	return p.revocations.removeFinishedRequests(before, after)
+	return errors.Join(p.revocations.removeFiles(finishedNonces...), p.revocations.removeFinishedRequests(before, after))
 }

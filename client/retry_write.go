@@ -99,6 +99,9 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 
 // startAttempt does nothing if the call has ended, or if no replica or attempt is left.
 func (o *openAttempts) startAttempt(ctx context.Context) {
+	if o.beforeWriteAttempt != nil {
+		o.beforeWriteAttempt()
+	}
 	// Attempts at a majority of the replicas include one at a member of any majority that can commit.
 	isFull := o.openCount == min(len(o.servers)/2+1, maxOpenAttemptCount) || o.pinned && o.openCount > 0
 	// A write that two gateways hold waits for the ledger, and a third copy would only add to its backlog.
@@ -122,6 +125,11 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 		o.extendedIndex, limits.dialTimeout = index, growTimeout(timeout, o.timeoutCount/timeoutsPerDialDoubling)
 		limits.handshakeTimeout = growTimeout(timeout, maxTimeoutDoublings)
 		limits.replyTimeout = limits.handshakeTimeout + o.extraTimeout
+	}
+	if waitTimeout := o.client.options.WriteWaitTimeout; waitTimeout > 0 {
+		maxTimeout := max(timeout, waitTimeout-time.Since(o.startTime))
+		limits.dialTimeout, limits.handshakeTimeout = min(limits.dialTimeout, maxTimeout), min(limits.handshakeTimeout, maxTimeout)
+		limits.replyTimeout = min(limits.replyTimeout, maxTimeout+o.extraTimeout)
 	}
 	o.isOpen[index] = true
 	o.openCount++

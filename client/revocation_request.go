@@ -20,6 +20,9 @@ type RevocationRequest struct {
 	ReplacedNonces []protocol.ID `json:"replaced_nonces,omitempty"`
 	// Mandates are those that a linked device has found for the request.
 	Mandates []RevokedMandate `json:"mandates,omitempty"`
+	// IsAnswer marks an entry that is never sent. It records, without a lock, that
+	// the ledger has answered the requests of ReplacedNonces, and that Mandates have ended.
+	IsAnswer bool `json:"is_answer,omitempty"`
 }
 
 // RevokedMandate is what a device revocation names.
@@ -64,7 +67,7 @@ func (s PatientState) listRevocations() []RevocationRequest {
 		}
 	}
 	return slices.DeleteFunc(requests, func(request RevocationRequest) bool {
-		return slices.ContainsFunc(s.RevocationRequests, func(later RevocationRequest) bool { return slices.Contains(later.ReplacedNonces, request.Nonce) })
+		return request.IsAnswer || slices.ContainsFunc(s.RevocationRequests, func(later RevocationRequest) bool { return slices.Contains(later.ReplacedNonces, request.Nonce) })
 	})
 }
 
@@ -93,6 +96,27 @@ func (s *PatientState) removeRevocation(nonce protocol.ID) {
 		signed, ok := parseStoredWrite(write).(*protocol.Revocation)
 		return ok && slices.Contains(nonces, signed.Nonce)
 	})
+}
+
+// applyAnswers drops the mandates and the requests that each entry with IsAnswer names, and the entry.
+func (s *PatientState) applyAnswers() {
+	for _, request := range slices.Clone(s.RevocationRequests) {
+		if request.IsAnswer {
+			for _, mandate := range request.Mandates {
+				s.dropMandate(mandate.Position)
+			}
+			s.removeRevocation(request.Nonce)
+		}
+	}
+}
+
+func (r RevocationRequest) listNonces() []protocol.ID {
+	return append(slices.Clip(r.ReplacedNonces), r.Nonce)
+}
+
+// hasRevocation reports whether the revocation with nonce, or one that replaces it, is pending.
+func (s PatientState) hasRevocation(nonce protocol.ID) bool {
+	return slices.ContainsFunc(s.listRevocations(), func(request RevocationRequest) bool { return slices.Contains(request.listNonces(), nonce) })
 }
 
 // ResetAfterRestore drops the mandates and positions, because a restore from a backup ends the former and

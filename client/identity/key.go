@@ -14,6 +14,9 @@ type Key struct{ *protocol.PrivateKey }
 
 // MarshalText implements encoding.TextMarshaler.
 func (k Key) MarshalText() ([]byte, error) {
+	if k.PrivateKey == nil {
+		return nil, errors.New("private key is unset")
+	}
 	return fmt.Appendf(nil, "%s:%x", k.PublicKey().Algorithm(), k.Seed()), nil
 }
 

@@ -59,17 +59,22 @@ func (e *exchange) createStudies(names ...string) {
 	}
 }
 
+func (e *exchange) enrollPatient(t *testing.T) *identity.Identity {
+	keys, err := identity.Generate(e.Description.ID, protocol.NewID(), protocol.P256)
+	require.NoError(t, err)
+	_, err = e.Registrar.EnrollPatient(e.Context, keys.PatientID, keys.PatientKey.PublicKey())
+	require.NoError(t, err)
+	keys.State.KeyGeneration = 1
+	return keys
+}
+
 func TestScenarios(t *testing.T) {
 	scenarios, err := LoadScenarios()
 	require.NoError(t, err)
 	original, identities := startExchange(t, ""), map[string]*identity.Identity{}
 	for _, scenario := range scenarios {
 		for _, kind := range scenario.Clients {
-			keys, err := identity.Generate(original.Description.ID, protocol.NewID(), protocol.P256)
-			require.NoError(t, err)
-			_, err = original.Registrar.EnrollPatient(original.Context, keys.PatientID, keys.PatientKey.PublicKey())
-			require.NoError(t, err)
-			keys.State.KeyGeneration, identities[kind+scenario.Name] = 1, keys
+			identities[kind+scenario.Name] = original.enrollPatient(t)
 		}
 	}
 	restored := original.startRestoredCopy()
@@ -79,21 +84,7 @@ func TestScenarios(t *testing.T) {
 		for _, kind := range scenario.Clients {
 			t.Run(kind+"/"+scenario.Name, func(t *testing.T) {
 				t.Parallel()
-				ctx, cancel := context.WithTimeout(t.Context(), clustertest.TestTimeout)
-				defer cancel()
-				r := &runner{
-					t: t, ctx: ctx, keys: identities[kind+scenario.Name], isLinked: kind == "linked", path: filepath.Join(t.TempDir(), "file.json"),
-					current: original, known: original, restored: restored, repairStorage: func() {}, finishGrant: func() {},
-				}
-				defer func() { r.repairStorage(); r.stopClient() }()
-				require.NoError(t, jsonfile.WriteValue(r.path, r.keys, 0o600))
-				r.network.Store("online")
-				r.startClient()
-				for _, step := range scenario.Steps {
-					t.Log(step)
-					action, argument, _ := strings.Cut(step, " ")
-					r.runStep(action, argument)
-				}
+				startRunner(t, original, restored, identities[kind+scenario.Name], kind).runSteps(scenario.Steps...)
 			})
 		}
 	}
@@ -111,9 +102,32 @@ type runner struct {
 
 	client                     *client.Client
 	patient                    *client.Patient
+	startedPatients            []*client.Patient
 	linked                     *client.LinkedPatient
 	missingCount               int
 	repairStorage, finishGrant func()
+}
+
+func startRunner(t *testing.T, original, restored *exchange, keys *identity.Identity, kind string) *runner {
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.TestTimeout)
+	t.Cleanup(cancel)
+	r := &runner{
+		t: t, ctx: ctx, keys: keys, isLinked: kind == "linked", path: filepath.Join(t.TempDir(), "file.json"),
+		current: original, known: original, restored: restored, repairStorage: func() {}, finishGrant: func() {},
+	}
+	require.NoError(t, jsonfile.WriteValue(r.path, r.keys, 0o600))
+	r.network.Store("online")
+	r.startClient()
+	t.Cleanup(func() { r.repairStorage(); r.stopClient() })
+	return r
+}
+
+func (r *runner) runSteps(steps ...string) {
+	for _, step := range steps {
+		r.t.Log(step)
+		action, argument, _ := strings.Cut(step, " ")
+		r.runStep(action, argument)
+	}
 }
 
 func (r *runner) runStep(action, argument string) {
@@ -216,13 +230,16 @@ func (r *runner) startClient() {
 		return &faultyConn{Conn: conn, network: &r.network}, nil
 	}})
 	r.patient, r.linked = r.openPatient(r.client)
+	r.startedPatients = append(r.startedPatients, r.patient)
 }
 
 // stopClient waits for the client's saves, which would otherwise race with the removal of its directory.
 func (r *runner) stopClient() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	cancel()
-	_ = r.patient.ResendRevocations(ctx)
+	for _, patient := range r.startedPatients {
+		_ = patient.ResendRevocations(ctx)
+	}
 	r.client.Close()
 }
 

@@ -8,9 +8,10 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
-from conftest import ROOT, TIMEOUT_SECONDS, Cluster, reserve_address, run_cluster, wait_until
+from conftest import ROOT, TERMS, TIMEOUT_SECONDS, Cluster, reserve_address, run_cluster, wait_until
+from test_participant import build_participant
 
-from fedfence import LinkedPatient, Patient, RejectionError, UnavailableError, prepare_device_file
+from fedfence import BudgetExhaustedError, LinkedPatient, Patient, RejectionError, UnavailableError, prepare_device_file
 from fedfence.contributor import start_thread
 from fedfence.files import lock_file
 from fedfence.keys import compute_fingerprint
@@ -31,7 +32,7 @@ def clusters(cluster, tmp_path_factory):
     original, restored = (Cluster(cluster.binary, tmp_path_factory.mktemp("cluster")) for _ in range(2))
     with ExitStack() as stack:
         stack.enter_context(contextmanager(run_cluster)(original, 1))
-        for name in STEPS:
+        for name in [*STEPS, "budget"]:
             original.enroll_patient(original.directory / f"{name}.json", "p256")
         original.run_command("backup", backup := original.directory / "backup")
         ledger, *aggregator = (reserve_address(stack) for _ in range(3))
@@ -169,3 +170,26 @@ def test_scenario(clusters, name, tmp_path):
     with runner.storage_faults:
         for action, *arguments in map(str.split, STEPS[name]):
             getattr(runner, f"run_{action}")(*arguments)
+
+
+def test_spent_budget_follows_its_study_through_a_restore(clusters):
+    original, restored = clusters
+    terms = TERMS | {"privacy": {"epsilon": 4, "max_contributions": 2}}
+    for cluster, names in ((original, ["heart", "sleep"]), (restored, ["sleep", "heart"])):
+        for name in names:
+            cluster.studies[name] = cluster.create_study(
+                {"weights": [0.0]}, name=name, terms=terms, max_weight=1, cohort_size=1000
+            )
+    assert original.studies["heart"].id == restored.studies["sleep"].id
+
+    def spend_budget(cluster, name):
+        """Return the number of contributions in the cluster's audit."""
+        patient = Patient(cluster.build_client(), original.directory / "budget.json")
+        patient.grant_consent(cluster.studies[name])
+        with pytest.raises(BudgetExhaustedError):
+            build_participant(patient, cluster.studies[name]).run_rounds()
+        return len(patient.get_audit().contributions)
+
+    assert spend_budget(original, "heart") == 2
+    assert spend_budget(restored, "heart") == 0
+    assert spend_budget(restored, "sleep") == 2

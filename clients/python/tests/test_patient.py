@@ -28,7 +28,7 @@ def expect_lost_message(client, *, is_delivered):
     """Lose the next write of `client`, or only its response."""
     call_ledger = client.call_ledger
 
-    def lose_message(procedure, request):
+    def lose_message(procedure, request, *_):
         if procedure == "PatientService/GetAudit":
             return call_ledger(procedure, request)
         if is_delivered:

@@ -68,7 +68,7 @@ func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentia
 	}
 	ctx, observeAttempt, cancel := limitRetries(cmd.Context(), timeout)
 	defer cancel(nil)
-	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
+	options := client.Options{Connections: client.Pooled, Observer: observeAttempt, WriteWaitTimeout: timeout}
 	if credentialPath != "" {
 		credential, err := LoadCredentialFile(cmd, credentialPath)
 		if errors.Is(err, fs.ErrNotExist) && cmd.Flags().Lookup(CredentialFlag) != nil && !cmd.Flags().Changed(CredentialFlag) {

@@ -95,10 +95,7 @@ func selectExpiry(ctx context.Context, cmd *cobra.Command, patient *client.Patie
 		}
 		return expiry.UnixMilli(), err
 	}
-	if expiryMs, err = patient.FetchActiveExpiry(ctx, study); err != nil || expiryMs > 0 {
-		return expiryMs, err
-	}
-	return now.Add(defaultMandateDuration).UnixMilli(), nil
+	return patient.FetchDefaultExpiry(ctx, study, now.Add(defaultMandateDuration).UnixMilli())
 }
 
 func (p grantProposal) printText(writer io.Writer, language string) {

@@ -4,6 +4,7 @@ import json
 import math
 import ssl
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -114,7 +115,14 @@ class Client:
                 )
 
     def call_ledger(
-        self, procedure: str, request: JsonObject, *, deadline: float = math.inf, retry_budget: float = math.inf
+        self,
+        procedure: str,
+        request: JsonObject,
+        check_write: Callable[[], None] | None = None,
+        /,
+        *,
+        deadline: float = math.inf,
+        retry_budget: float = math.inf,
     ) -> JsonObject:
         """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON."""
         path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
@@ -133,7 +141,7 @@ class Client:
 
         deadline = min(deadline, time.monotonic() + self.timeout_seconds)
         if procedure in _CONSENT_WRITES:
-            return self.ledgers.retry_write(send_request, deadline)
+            return self.ledgers.retry_write(send_request, deadline, check_write)
         return self.ledgers.retry_request(send_request, deadline, retry_budget=RetryBudget(retry_budget))
 
     def list_studies(self) -> list[Study]:

@@ -140,6 +140,17 @@ class ConsentState:
         self.requests = {nonce: other for nonce, other in self.requests.items() if nonce not in nonces}
         self.unacknowledged = [item for item in self.unacknowledged if item.parse_write().header.nonce not in nonces]
 
+    def list_revocation_nonces(self) -> set[bytes]:
+        """Return those of the pending requests, and of the requests that they replace."""
+        return {nonce for request in self.list_revocations() for nonce in request.list_nonces()}
+
+    def apply_answers(self) -> None:
+        """Drop the mandates and the requests that each entry with `is_answer` names, and the entry."""
+        for answer in [request for request in self.requests.values() if request.is_answer]:
+            for mandate in answer.mandates:
+                self.drop_mandate(mandate.study, mandate.position)
+            self.remove_revocation(answer)
+
     def drop_mandate(self, study_id: int, position: int) -> None:
         """Record that the mandate at `position` has ended, by a write whose position is unknown."""
         if (known := self.studies.get(study_id)) and known.position == position:

@@ -40,12 +40,20 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
         key = PrivateKey.parse_text(content["device_key"])
         if pairing and "pairing_code" in content:
             previous_id, new_id = (parse_pairing_code(item["pairing_code"])[0] for item in (content, pairing))
-            if previous_id != new_id and RevocationDirectory(path, previous_id).list_requests():
-                raise FedfenceError(
-                    f"the previous patient has a pending revocation in {path}.revocations: send it first"
-                )
+            if previous_id != new_id:
+                _check_unlinking(path, previous_id)
         write_json_file(path, content | pairing)
     return format_device_key(key.public_key)
+
+
+def _check_unlinking(path: Path, patient_id: bytes) -> None:
+    directory = RevocationDirectory(path, patient_id)
+    requests, damaged_nonces = directory.list_requests()
+    state = ConsentState(requests={request.nonce: request for request in requests})
+    state.apply_answers()
+    if state.requests:
+        raise FedfenceError(f"the previous patient has a pending revocation in {path}.revocations: send it first")
+    directory.report_damage(damaged_nonces)
 
 
 class LinkedPatient(Revoker):
@@ -115,9 +123,15 @@ class LinkedPatient(Revoker):
             listed = self._fetch_mandates()[0].list_revoked_mandates(request.study_id)
             if not (active := [mandate for mandate in listed if mandate.position < position_limit]):
                 break
+            if not self.store.load_pending_request(request):
+                # Another call has finished it, and the list may have a mandate that the patient granted after that.
+                return receipts
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
                 raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
             request = self._add_mandates(request, unsent)
+        # Sending it again would end any mandate that was granted since, so its end must not wait for a lock.
+        answer = RevocationRequest(request.cluster_id, request.study_id, request.study_name, is_answer=True)
+        self.store.apply_request(replace(answer, replaced_nonces=request.list_nonces(), mandates=request.mandates))
         self.store.apply_update(lambda state: state.remove_revocation(request))
         return receipts
 

@@ -18,7 +18,7 @@ from fedfence.identity import Identity, IdentityFile
 from fedfence.keys import PrivateKey
 from fedfence.receipt import Receipt, send_write
 from fedfence.revocations import RevocationRequest
-from fedfence.revoker import FINAL_REASONS, Revoker
+from fedfence.revoker import FINAL_REASONS, NotPendingError, Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile
 from fedfence.state_store import StateStore
@@ -77,13 +77,13 @@ class Patient(Revoker):
         another device, this raises a RejectionError with the reason "grant_conflict". Only if the patient still
         consents, repeat the call with the error's `current_position` as `override_position`.
         """
-        decision_state = self.store.load_state()
+        decision_state = self.store.load_state(skips_damage=True)
         expiry_ms = self._select_expiry(study, expiry, decision_state)
         terms_hash = study.terms.compute_hash() if study.terms else b""
         keys = tuple(dict.fromkeys([self.device_key.public_key, *device_keys]))
 
         def sign_and_send(position: int) -> Receipt:
-            if self.store.load_state().list_revocations(study.id, study.name):
+            if self.store.load_state(skips_damage=True).list_revocations(study.id, study.name):
                 raise RejectionError("grant_conflict", "the patient revoked the study after this grant began")
             grant = Grant(self._identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
             signed = self._identity.sign_payload(grant.encode_bytes())
@@ -142,10 +142,7 @@ class Patient(Revoker):
         # The device's clock may be wrong.
         now_ms = fetch_ledger_time(self.client, self._identity)
         if expiry is None:
-            is_revoking = decision_state.list_revocations(study.id, study.name)
-            mandates = [] if is_revoking else fetch_consent_history(self.client, self._identity).mandates
-            expiries = (item.expiry_ms for item in mandates if item.study_id == study.id and item.state == "active")
-            return next(expiries, now_ms + _DEFAULT_LIFETIME_MS)
+            return self._fetch_default_expiry(study, now_ms + _DEFAULT_LIFETIME_MS, decision_state)
         if isinstance(expiry, timedelta):
             expiry_ms = now_ms + int(1000 * expiry.total_seconds())
         else:
@@ -153,6 +150,14 @@ class Patient(Revoker):
         if expiry_ms <= now_ms:
             raise InvalidDataError(f"expiry is {expiry}, expected a time in the future")
         return expiry_ms
+
+    def _fetch_default_expiry(self, study: Study, fallback_ms: int, decision_state: ConsentState) -> int:
+        """Return that of the active mandate, or `fallback_ms`. If a pending revocation will end it, the earlier."""
+        history = fetch_consent_history(self.client, self._identity)
+        expiries = (item.expiry_ms for item in history.mandates if item.study_id == study.id and item.state == "active")
+        expiry_ms, answered_nonces = next(expiries, fallback_ms), {item.nonce for item in history.revocations}
+        pending = decision_state.list_revocations(study.id, study.name)
+        return expiry_ms if all(item.nonce in answered_nonces for item in pending) else min(expiry_ms, fallback_ms)
 
     def _send_earlier_revocations(
         self, study: Study, decision_state: ConsentState, override_position: int | None
@@ -221,7 +226,36 @@ class Patient(Revoker):
         self.store.apply_update(add_write)
         return signed
 
-    def _send_request(self, request: RevocationRequest) -> list[Receipt]:
+    def _send_new_request(self, request: RevocationRequest, decision_state: ConsentState) -> list[Receipt]:
+        """Return the receipt of `request`, or of a revocation that replaced it. `decision_state` precedes `request`."""
+        with suppress(NotPendingError):
+            return self._send_request(request)
+        if later := self.store.load_pending_request(request):
+            return self._send_new_request(self._look_up_study(later), decision_state)
+        end_position = self.store.load_state(skips_errors=True).get_position(request.study_id)
+        positions = range(decision_state.get_position(request.study_id) + 1, end_position + 1)
+        if positions and (receipt := self._fetch_covering_receipt(request, positions)):
+            return [receipt]
+        # No receipt was recorded, so the request was rejected or its file was lost.
+        return self._send_request(request, requires_pending=False)
+
+    def _fetch_covering_receipt(self, request: RevocationRequest, positions: range) -> Receipt | None:
+        """Return the receipt of `request`, or else of the last revocation that covers it, within `positions`."""
+        history = fetch_consent_history(self.client, self._identity)
+        study_ids = request.study_id, ALL_STUDIES
+        covering = [item for item in history.revocations if item.study_id in study_ids and item.position in positions]
+        if not covering:
+            return None
+        listed = max(covering, key=lambda item: (item.nonce == request.nonce, item.position))
+        ended_count = sum(mandate.end_position == listed.position for mandate in history.mandates)
+        return Receipt(listed.position, listed.time_ms, None, ended_count)
+
+    def _send_request(self, request: RevocationRequest, *, requires_pending: bool = True) -> list[Receipt]:
+        def check_pending() -> None:
+            pending = self.store.load_pending_request(request)
+            if not pending or pending.nonce != request.nonce:
+                raise NotPendingError
+
         def record_rejection(state: ConsentState) -> None:
             # Training stays stopped.
             for mandate in state.list_revoked_mandates(request.study_id):
@@ -233,7 +267,7 @@ class Patient(Revoker):
             state.remove_revocation(request)
 
         try:
-            receipt = send_write(self.client, self._sign_request(request))
+            receipt = send_write(self.client, self._sign_request(request), check_pending if requires_pending else None)
         except RejectionError as error:
             if error.reason in FINAL_REASONS:
                 self.store.apply_update(record_rejection)

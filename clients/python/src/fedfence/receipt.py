@@ -1,5 +1,6 @@
 """The commit of a signed write."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedfence.client import Client
@@ -19,8 +20,8 @@ class Receipt:
     """Number of mandates that the write revoked or superseded."""
 
 
-def send_write(client: Client, signed: SignedPayload) -> Receipt:
-    receipt = client.call_ledger("PatientService/Write", {"write": signed.format_json()})["receipt"]
+def send_write(client: Client, signed: SignedPayload, check_write: Callable[[], None] | None = None) -> Receipt:
+    receipt = client.call_ledger("PatientService/Write", {"write": signed.format_json()}, check_write)["receipt"]
     return Receipt(
         position=int(receipt["position"]),
         time_ms=get_integer(receipt, "timeMs"),

@@ -1,7 +1,9 @@
 """Pending revocations, and the directory PATH.revocations, which the Go library uses too."""
 
 import json
+import re
 import secrets
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
@@ -38,6 +40,9 @@ class RevocationRequest:
     replaced_nonces: tuple[bytes, ...] = ()
     # Those that a linked device has found for the request.
     mandates: tuple[RevokedMandate, ...] = ()
+    # Marks an entry that is never sent. It records, without a lock, that the ledger
+    # has answered the requests of `replaced_nonces`, and that `mandates` have ended.
+    is_answer: bool = False
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "RevocationRequest":
@@ -48,6 +53,7 @@ class RevocationRequest:
             decode_id(message["nonce"]),
             tuple(map(decode_id, message.get("replaced_nonces", []))),
             tuple(RevokedMandate(**mandate) for mandate in message.get("mandates", [])),
+            bool(message.get("is_answer")),
         )
 
     def format_json(self) -> JsonObject:
@@ -58,6 +64,7 @@ class RevocationRequest:
             "study_name": self.study_name,
             "replaced_nonces": [nonce.hex() for nonce in self.replaced_nonces],
             "mandates": [asdict(mandate) for mandate in self.mandates],
+            "is_answer": self.is_answer,
         }
 
     def needs_lookup(self) -> bool:
@@ -91,31 +98,50 @@ class RevocationDirectory:
         """Without `cluster_ids`, the requests of any cluster are listed."""
         self._path, self._patient_id, self._cluster_ids = Path(f"{path}.revocations"), patient_id.hex(), cluster_ids
 
-    def list_requests(self, *, skips_errors: bool = False) -> list[RevocationRequest]:
+    def has_directory(self) -> bool:
+        return self._path.is_dir()
+
+    def list_requests(self, *, skips_errors: bool = False) -> tuple[list[RevocationRequest], list[bytes]]:
+        """Also return the nonces of the damaged files. Those are not JSON, so no process can send them."""
         ignored = (OSError, InvalidDataError) if skips_errors else (FileNotFoundError,)
-        requests, paths = [], []
+        requests, damaged_nonces, paths = [], [], []
         with suppress(*ignored):
-            paths = sorted(path for path in self._path.iterdir() if path.match("[0-9a-f]*.json"))
+            paths = sorted(path for path in self._path.iterdir() if re.fullmatch(r"[0-9a-f]{32}\.json", path.name))
         for path in paths:
             # A file is missing once another process has recorded the ledger's answer.
             with suppress(*ignored), report_malformed(f"revocation file {path}"):
-                content = read_json_file(path)
+                try:
+                    content = read_json_file(path)
+                except (json.JSONDecodeError, UnicodeDecodeError):
+                    damaged_nonces.append(decode_id(path.stem))
+                    continue
                 request = RevocationRequest.parse_json(content)
                 is_for_cluster = self._cluster_ids is None or request.cluster_id in self._cluster_ids
                 if content["patient_id"] == self._patient_id and is_for_cluster:
                     requests.append(request)
-        return requests
+        return requests, damaged_nonces
+
+    def report_damage(self, damaged_nonces: list[bytes]) -> None:
+        if damaged_nonces:
+            raise InvalidDataError(
+                f"{self._get_path(damaged_nonces[0])} is damaged, and may be an unsent revocation: "
+                "revoke again if the patient did, and delete the file"
+            )
 
     def write_request(self, request: RevocationRequest) -> None:
         self._path.mkdir(0o700, exist_ok=True)
         content = {"format_version": FORMAT_VERSION, "patient_id": self._patient_id} | request.format_json()
-        write_file(self._get_path(request), json.dumps(content).encode())
+        write_file(self._get_path(request.nonce), json.dumps(content).encode())
         sync_directory(self._path.parent)
 
     def remove_requests(self, requests: list[RevocationRequest]) -> None:
         # A replaced request has fewer replaced_nonces than its replacement, and must not outlast it.
         for request in sorted(requests, key=lambda request: len(request.replaced_nonces)):
-            self._get_path(request).unlink(missing_ok=True)
+            self.remove_files(request.list_nonces())
 
-    def _get_path(self, request: RevocationRequest) -> Path:
-        return self._path / f"{request.nonce.hex()}.json"
+    def remove_files(self, nonces: Iterable[bytes]) -> None:
+        for nonce in nonces:
+            self._get_path(nonce).unlink(missing_ok=True)
+
+    def _get_path(self, nonce: bytes) -> Path:
+        return self._path / f"{nonce.hex()}.json"

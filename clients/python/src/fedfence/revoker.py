@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from fedfence.client import Client, Study
 from fedfence.consent import ALL_STUDIES, Mandate
+from fedfence.consent_state import ConsentState
 from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, check_range
 from fedfence.receipt import Receipt
 from fedfence.revocations import RevocationRequest
@@ -14,6 +15,10 @@ from fedfence.state_store import StateStore
 
 # The ledger's final answers to a revocation. Any other reason is that of a server or proxy, and may end.
 FINAL_REASONS = ("invalid_argument", "bad_signature", "stale_key_generation", "not_found")
+
+
+class NotPendingError(Exception):
+    """Another call has replaced or finished the revocation. A further attempt could end a later grant."""
 
 
 class Revoker(ABC):
@@ -72,7 +77,13 @@ class Revoker(ABC):
     def _send_if_pending(self, request: RevocationRequest) -> list[Receipt]:
         pending = self.store.load_state(skips_errors=True).list_revocations()
         is_pending = any(other.nonce == request.nonce for other in pending)
-        return self._send_request(self._look_up_study(request)) if is_pending else []
+        try:
+            return self._send_request(self._look_up_study(request)) if is_pending else []
+        except NotPendingError:
+            return []
+
+    def _send_new_request(self, request: RevocationRequest, _decision_state: ConsentState) -> list[Receipt]:
+        return self._send_request(request)
 
     def _build_request(self, study: Study | str | int) -> RevocationRequest:
         state = self.store.load_state(skips_errors=True)
@@ -87,15 +98,19 @@ class Revoker(ABC):
             study_id, name = study, state.find_study_name(study)
         request = RevocationRequest(self.client.cluster_id, study_id, name)
         covered = filter(request.covers_request, state.list_revocations())
-        return replace(request, replaced_nonces=tuple(nonce for earlier in covered for nonce in earlier.list_nonces()))
+        nonces = [nonce for earlier in covered for nonce in earlier.list_nonces()]
+        if study_id == ALL_STUDIES and not name:
+            nonces += self.store.list_damaged_nonces()
+        return replace(request, replaced_nonces=tuple(nonces))
 
     def _revoke_study(self, study: Study | str | int) -> list[Receipt]:
+        decision_state = self.store.load_state(skips_errors=True)
         request = self._build_request(study)
         self._active_nonces.add(request.nonce)
         try:
             request = self._apply_request(request)
             self.store.save_before_sending()
-            return self._send_request(self._look_up_study(request))
+            return self._send_new_request(self._look_up_study(request), decision_state)
         finally:
             self._active_nonces.remove(request.nonce)
             self.store.save_or_warn()

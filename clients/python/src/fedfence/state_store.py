@@ -47,16 +47,32 @@ class StateStore:
         # These serialize the saving of requests and of updates.
         self._request_mutex, self._update_mutex = threading.Lock(), threading.Lock()
 
-    def load_state(self, *, skips_errors: bool = False) -> ConsentState:
-        """With `skips_errors`, the last readable state replaces a file that cannot be read."""
+    def load_state(self, *, skips_errors: bool = False, skips_damage: bool = False) -> ConsentState:
+        """With `skips_errors`, the last readable state replaces a file that cannot be read.
+
+        `skips_damage` ignores only the revocation files that no process can send.
+        """
         with self._mutex:
             # A request is removed after its answer is stored, so this order misses neither.
-            requests = self._directory.list_requests(skips_errors=skips_errors)
+            requests, damaged_nonces = self._directory.list_requests(skips_errors=skips_errors)
             with suppress(*_STORAGE_ERRORS if skips_errors else ()):
                 self._last_stored = self._file.load_state()
             state = self._last_stored.copy_state()
             self._combine_state(state, requests + self._unsaved_requests, self._unsaved_updates)
-            return state
+        if damaged_nonces and not skips_errors and not skips_damage:
+            self._directory.report_damage(sorted(set(damaged_nonces) - state.list_revocation_nonces()))
+        return state
+
+    def load_pending_request(self, request: RevocationRequest) -> RevocationRequest | None:
+        """Return `request`, the pending one that replaces it, or None if it is finished. In doubt it is pending."""
+        with suppress(*_STORAGE_ERRORS):
+            if self._directory.has_directory():
+                pending = self.load_state().list_revocations()
+                return next((other for other in pending if request.nonce in other.list_nonces()), None)
+        return request
+
+    def list_damaged_nonces(self) -> list[bytes]:
+        return self._directory.list_requests(skips_errors=True)[1]
 
     def list_mandates(self) -> list[Mandate]:
         # A waiting Participant polls this.
@@ -122,11 +138,17 @@ class StateStore:
         }
         for update in updates:
             update(state)
+        state.apply_answers()
 
     def _save_requests(self) -> None:
         with self._request_mutex:
             while self._unsaved_requests:
-                self._directory.write_request(self._unsaved_requests[0])
+                try:
+                    self._directory.write_request(self._unsaved_requests[0])
+                except OSError:
+                    # A full disk still permits the removal of answered requests.
+                    self._directory.remove_requests([item for item in self._unsaved_requests if item.is_answer])
+                    raise
                 with self._mutex:
                     del self._unsaved_requests[0]
 
@@ -135,11 +157,15 @@ class StateStore:
             if not (updates := [update for update in updates if update in self._unsaved_updates]):
                 return
             with self._file.update_state(lock_timeout_seconds) as state:
-                stored = self._directory.list_requests()
+                stored, damaged_nonces = self._directory.list_requests()
+                # A damaged file is removed with its signed write, or with the request that replaces it.
+                finished_nonces = state.list_revocation_nonces().intersection(damaged_nonces)
                 self._combine_state(state, stored, updates)
+                finished_nonces -= state.list_revocation_nonces()
                 pending, state.requests = state.requests, {}
                 for request in set(pending.values()).difference(item.bind_cluster(self._cluster_id) for item in stored):
                     self._directory.write_request(request)
+            self._directory.remove_files(finished_nonces)
             self._directory.remove_requests([request for request in stored if request.nonce not in pending])
             with self._mutex:
                 del self._unsaved_updates[: len(updates)]

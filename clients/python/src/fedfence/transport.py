@@ -133,8 +133,16 @@ class ServerGroup:
             sleep_until(min(deadline, retry_time), check_cancellation)
         raise _build_unavailable_error(errors)
 
-    def retry_write(self, send_request: Callable[[Connection], _Result], deadline: float) -> _Result:
-        """Like retry_request, but a slow attempt stays open while other servers are tried, at most one per server."""
+    def retry_write(
+        self,
+        send_request: Callable[[Connection], _Result],
+        deadline: float,
+        check_write: Callable[[], None] | None = None,
+    ) -> _Result:
+        """Like retry_request, but a slow attempt stays open while other servers are tried, at most one per server.
+
+        `check_write` runs before each attempt, and while attempts are open. Its exception ends them.
+        """
         results: queue.SimpleQueue[tuple[Connection, _Result | Exception]] = queue.SimpleQueue()
 
         def run_attempt(connection: Connection) -> None:
@@ -156,6 +164,8 @@ class ServerGroup:
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
             while (now := time.monotonic()) < deadline:
+                if check_write:
+                    check_write()
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
                 can_start = len(attempts) < max_open_count
                 if can_start and now >= start_time:
@@ -173,7 +183,7 @@ class ServerGroup:
                     threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
                     continue
                 try:
-                    wake_time = min(deadline, start_time if can_start else now + _POLL_SECONDS)
+                    wake_time = min(deadline, start_time if can_start else math.inf, now + _POLL_SECONDS)
                     connection, result = results.get(timeout=wake_time - now)
                 except queue.Empty:
                     continue

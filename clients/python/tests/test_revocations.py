@@ -1,0 +1,121 @@
+"""Pending revocations beside other calls, held locks and damaged files."""
+
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_SECONDS
+from test_patient import expect_lost_message, list_states
+
+from fedfence import InvalidDataError, LinkedPatient, Patient, prepare_device_file
+from fedfence.connection import Connection
+from fedfence.files import lock_file
+from fedfence.keys import compute_fingerprint
+
+
+def revoke_offline(patient, study):
+    """Return the revocation's file."""
+    with expect_lost_message(patient.client, is_delivered=False):
+        patient.revoke_consent(study)
+    (path,) = Path(f"{patient.path}.revocations").iterdir()
+    return path
+
+
+def fail_next_attempt(monkeypatch, run_before_retry):
+    def fail_attempt(*_):
+        monkeypatch.undo()
+        run_before_retry()
+        raise ConnectionResetError
+
+    monkeypatch.setattr(Connection, "post_request", fail_attempt)
+
+
+@pytest.fixture
+def linked(cluster, study, patient, tmp_path):
+    """A device that has not read its mandate for `study`."""
+    fingerprint = compute_fingerprint(patient._identity.patient_key.public_key)
+    prepare_device_file(path := tmp_path / "device.json", pairing_code="01" + patient.id.hex() + fingerprint.hex())
+    device = LinkedPatient(cluster.build_client(), path)
+    patient.grant_consent(study, device_keys=[device.device_key.public_key])
+    return device
+
+
+@pytest.mark.parametrize(
+    ("is_answered", "day_count", "expected_day_count"),
+    [(True, 7, 7), (True, 999, 999), (False, 7, 7), (False, 999, 365)],
+)
+def test_stored_revocation_does_not_extend_the_default_expiry(
+    study, patient, is_answered, day_count, expected_day_count
+):
+    content = (path := revoke_offline(patient, study)).read_bytes()
+    patient.grant_consent(study, expiry=timedelta(days=day_count))
+    if is_answered:
+        # An earlier release resends the signed write, and leaves the file.
+        path.write_bytes(content)
+    else:
+        revoke_offline(patient, study)
+    time_ms = patient.grant_consent(study).time_ms
+    assert round((patient.get_mandate(study.id).grant.expiry_ms - time_ms) / 86_400_000) == expected_day_count
+
+
+@pytest.mark.parametrize("has_read_mandate", [False, True])
+def test_device_revocation_ends_beside_a_held_lock(cluster, linked, has_read_mandate):
+    if has_read_mandate:
+        linked.sync_mandates()
+    with lock_file(linked.mandates_file.path, TIMEOUT_SECONDS):
+        assert len(linked.revoke_mandates()) == 1
+        restarted = LinkedPatient(cluster.build_client(), linked.path)
+        assert (restarted.has_pending_revocations(), restarted.list_mandates()) == (False, [])
+    restarted.sync_mandates()
+    assert not list(Path(f"{linked.path}.revocations").iterdir())
+
+
+def test_device_revocation_ends_on_a_full_disk(cluster, linked, monkeypatch):
+    with expect_lost_message(linked.client, is_delivered=False):
+        linked.revoke_mandates()
+
+    def fail_write(**_):
+        raise OSError("no space left on device")
+
+    monkeypatch.setattr("tempfile.mkstemp", fail_write)
+    assert len(linked.revoke_mandates()) == 1
+    assert not LinkedPatient(cluster.build_client(), linked.path).has_pending_revocations()
+
+
+def test_retry_of_a_replaced_revocation_ends_no_later_grant(cluster, study, patient, monkeypatch):
+    patient.grant_consent(study)
+    retrying, receipts = Patient(cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS), patient.path), []
+    fail_next_attempt(
+        monkeypatch, lambda: receipts.extend([patient.revoke_all_consent(), patient.grant_consent(study)])
+    )
+    assert retrying.revoke_consent(study) == receipts[0]
+    assert list_states(patient) == ["revoked", "active"]
+
+
+def test_retry_of_a_replaced_device_revocation_ends_no_later_grant(cluster, study, patient, linked, monkeypatch):
+    def replace_and_grant():
+        (receipt,) = LinkedPatient(cluster.build_client(), linked.path).revoke_mandates()
+        patient.grant_consent(study, device_keys=[linked.device_key.public_key], override_position=receipt.position)
+
+    fail_next_attempt(monkeypatch, replace_and_grant)
+    assert linked.revoke_mandates() == []
+    assert list_states(patient) == ["revoked", "active"]
+
+
+def test_signed_write_replaces_an_empty_revocation_file(study, patient):
+    patient.grant_consent(study)
+    revoke_offline(patient, study).write_bytes(b"")
+    patient.grant_consent(study)
+    assert list_states(patient) == ["revoked", "active"]
+    assert patient.get_mandate(study.id)
+
+
+def test_empty_revocation_file_stops_only_training_until_a_revocation_of_all(study, patient):
+    Path(f"{patient.path}.revocations").mkdir()
+    Path(f"{patient.path}.revocations/{'a' * 32}.json").touch()
+    patient.grant_consent(study)
+    with pytest.raises(InvalidDataError, match="may be an unsent revocation"):
+        patient.list_mandates()
+    patient.revoke_all_consent()
+    patient.grant_consent(study)
+    assert patient.get_mandate(study.id)
