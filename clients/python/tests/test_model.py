@@ -85,3 +85,10 @@ def test_sorted_file_is_given_to_fit_in_the_clients_order():
     assert find_order(["encoder.weight", "decoder.weight"], net=True) == ["encoder.weight", "decoder.weight"]
     with pytest.raises(InvalidDataError, match="pass tensor_names"):
         find_order(["encoder.weight", "decoder.weight"])
+
+
+@pytest.mark.parametrize("trained_type", [np.uint64, np.int64])
+def test_change_of_a_large_integer_is_exact(trained_type):
+    parent = {"count": np.array([2**63, 2**62, 5], np.uint64), "offset": np.array(-(2**62), np.int64)}
+    trained = {"count": np.array([2**63 - 3, 2**62 + 1, 0], trained_type), "offset": np.array(-(2**62) - 1)}
+    assert compute_delta(parent, trained).tolist() == [-3, 1, -5, -1]

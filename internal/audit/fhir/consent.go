@@ -47,7 +47,7 @@ type Source struct {
 
 // BuildBundle returns a collection with one Consent per mandate.
 func BuildBundle(source Source) Object {
-	eventTimesMs, owners := make(map[uint64]int64), make(map[uint32]string)
+	eventTimesMs, studies := make(map[uint64]int64), make(map[uint32]*fedfencev1.Study)
 	for _, revocation := range source.Audit.GetRevocations() {
 		eventTimesMs[revocation.GetPosition()] = revocation.GetTimeMs()
 	}
@@ -55,11 +55,11 @@ func BuildBundle(source Source) Object {
 		eventTimesMs[mandate.GetGrantPosition()] = mandate.GetGrantTimeMs()
 	}
 	for _, study := range source.Studies {
-		owners[study.GetId()] = study.GetOwner()
+		studies[study.GetId()] = study
 	}
 	var entries []Object
 	for _, mandate := range source.Audit.GetMandates() {
-		consent := source.buildConsent(mandate, owners[mandate.GetMandate().GetStudyId()], eventTimesMs[mandate.GetEndPosition()])
+		consent := source.buildConsent(mandate, studies[mandate.GetMandate().GetStudyId()], eventTimesMs[mandate.GetEndPosition()])
 		entries = append(entries, Object{"fullUrl": fmt.Sprintf("%sConsent/%s", baseURL, consent["id"]), "resource": consent})
 	}
 	bundle := Object{"resourceType": "Bundle", "type": "collection"}
@@ -69,16 +69,16 @@ func BuildBundle(source Source) Object {
 	return bundle
 }
 
-func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, endTimeMs int64) Object {
-	status, position := "inactive", mandate.GetGrantPosition()
-	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE && !hasLostCoverage(mandate) {
-		status = "active"
+func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, study *fedfencev1.Study, endTimeMs int64) Object {
+	status, state, position := "inactive", formatState(mandate, study), mandate.GetGrantPosition()
+	if state == "active" {
+		status = state
 	}
 	patient := s.newReference("Patient", "patient", s.Patient.String())
 	consent := Object{
 		"resourceType": "Consent",
 		"id":           fmt.Sprintf("%v-%d", s.Cluster, position),
-		"extension":    s.buildExtensions(mandate, endTimeMs),
+		"extension":    s.buildExtensions(mandate, state, endTimeMs),
 		"identifier":   []Object{s.newIdentifier("mandate", fmt.Sprintf("%d/%d", mandate.GetMandate().GetStudyId(), mandate.GetMandate().GetIndex()))},
 		"status":       status,
 		"scope":        newConcept(terminology+"consentscope", "research"),
@@ -91,7 +91,7 @@ func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, end
 		},
 		// Some consumers take the default decision from policyRule, and others from the root provision.
 		"policyRule": newConcept(terminology+"v3-ActCode", "OPTOUT"),
-		"provision":  Object{"type": "deny", "period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate, owner)}},
+		"provision":  Object{"type": "deny", "period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate, study.GetOwner())}},
 	}
 	if hash := mandate.GetTermsHash(); len(hash) > 0 {
 		// RFC 6920 names content by its hash. The receipt holds the document.
@@ -105,7 +105,10 @@ func hasLostCoverage(mandate *fedfencev1.AuditMandate) bool {
 	return mandate.GetCoverage() != fedfencev1.Coverage_COVERAGE_UNSPECIFIED && mandate.GetCoverage() != fedfencev1.Coverage_COVERAGE_COVERING
 }
 
-func formatState(mandate *fedfencev1.AuditMandate) string {
+func formatState(mandate *fedfencev1.AuditMandate, study *fedfencev1.Study) string {
+	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE && study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
+		return "study_closed"
+	}
 	if hasLostCoverage(mandate) {
 		return strings.ToLower(strings.TrimPrefix(mandate.GetCoverage().String(), "COVERAGE_"))
 	}
@@ -154,11 +157,11 @@ func listPurposeLabels(purpose string) []Object {
 	}
 }
 
-func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, endTimeMs int64) []Object {
+func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, state string, endTimeMs int64) []Object {
 	scope := mandate.GetScope()
 	extensions := []Object{
 		{"url": extensionPrefix + "study", "valueReference": s.newStudyReference(mandate)},
-		{"url": extensionPrefix + "state", "valueCode": formatState(mandate)},
+		{"url": extensionPrefix + "state", "valueCode": state},
 		{"url": extensionPrefix + "compensation", "extension": []Object{
 			{"url": "minorUnits", "valueUnsignedInt": scope.GetCompensation()}, {"url": "currency", "valueCode": scope.GetCurrency()},
 		}},

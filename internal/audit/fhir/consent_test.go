@@ -158,6 +158,14 @@ func TestConsentDeniesEverythingButItsStudy(t *testing.T) {
 	}
 }
 
+func TestConsentForAClosedStudyIsInactive(t *testing.T) {
+	source := newSource()
+	source.Studies[0].State = fedfencev1.StudyState_STUDY_STATE_CLOSED
+	consents := selectPath(decodeBundle(t, source), "entry.resource")
+	require.NotContains(t, selectPath(consents, "status"), "active")
+	require.Equal(t, []any{"superseded", "revoked", "suspended", "expired", "study_closed"}, selectPath(consents, "extension.valueCode"))
+}
+
 func TestConsentNamesTheSignedTermsAndEndsWithItsCoverage(t *testing.T) {
 	source := newSource()
 	source.Audit.Mandates = source.Audit.Mandates[4:]

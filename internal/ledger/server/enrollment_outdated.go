@@ -26,7 +26,7 @@ func (c enrollmentCode) buildRotation(generation uint32, publicKey []byte) *fedf
 func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) error {
 	generation := s.findCodeGeneration(code, currentGeneration+1)
 	if generation == 0 {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, or is not a current code of this cluster")
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
 	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
 	if generation > currentGeneration {

@@ -38,6 +38,11 @@ func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfen
 	if err := validateAmendment(study, amend, c.terms); err != nil {
 		return newRejection(reasonInvalidArgument, "%v", err)
 	}
+	// See tensor.UpdateFormat.RevealsClipping.
+	countsClipping := study.Config.MaxScaleExponent > 0 || consent.GetPrivacy(cmp.Or(amend.Terms, study.Terms)).IsPrivate()
+	if target := amend.Config.GetTargetClippedShare(); target > 0 && !countsClipping && r.ClusterVersion >= QuotaClusterVersion {
+		return newRejection(reasonInvalidArgument, "target_clipped_share is %g, expected 0: study %d is from cluster version 1, and does not count clipped updates", target, study.Id)
+	}
 	if consent.IsPublic(study) {
 		return nil
 	}

@@ -58,7 +58,8 @@ func (b *builder) chooseVersionLimit() uint64 {
 	case !b.privacy.IsPrivate() || b.amended != nil && b.amended.config.GetVersionLimit() == 0:
 		return 0
 	}
-	return b.privacy.Budget/b.privacy.Charge - 1
+	// A limit of 0 would be none. With one contribution each, only the patients outside the first cohort can evaluate.
+	return max(1, b.privacy.Budget/b.privacy.Charge-1)
 }
 
 // reservesQueryCost is false if the budget pays too few rounds to spare one.

@@ -97,6 +97,7 @@ func TestPrivateStudyKeepsAContributionForItsEvaluation(t *testing.T) {
 	}{
 		{"EUR", "EUR", 34},
 		{"EUR", "EUR\n  privacy: {epsilon: 4, max_contributions: 10}", 9},
+		{"EUR", "EUR\n  privacy: {epsilon: 4, max_contributions: 1}", 1},
 		{"EUR", "EUR\n  privacy: none", 0},
 		{"1m30s", "1m30s\n  version_limit: 500", 500},
 		{"1m30s", "1m30s\n  version_limit: 0", 0},

@@ -35,8 +35,18 @@ def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
             error_type = TrainingCodeError if array.size == tensor.size else InvalidDataError
             raise error_type(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
         span = slice(offset, offset := offset + tensor.size)
-        np.subtract(array, tensor, out=delta[span].reshape(tensor.shape), dtype=np.float64)
+        if array.dtype.kind in "iu" and tensor.dtype.kind in "iu":
+            delta[span] = (_split_integers(array) - _split_integers(tensor)).sum(axis=0)
+        else:
+            np.subtract(array, tensor, out=delta[span].reshape(tensor.shape), dtype=np.float64)
     return delta
+
+
+def _split_integers(array: ArrayLike) -> _Vector:
+    """Return two rows whose sum is `array`. Each is exact in float64, also beyond 2**53."""
+    values = np.ravel(array)
+    remainders = values % np.uint16(2**15)
+    return np.array([values - remainders, remainders], np.float64)
 
 
 def encode_delta(model: Model, delta: _Vector, assignment: Assignment) -> tuple[bytes, int, float]:
