@@ -23,7 +23,10 @@ const (
 	followLeaderlessTimeout = 1500 * time.Millisecond
 )
 
-type roundService struct{ *server }
+type roundService struct {
+	*server
+	outdated *outdatedCoordinators
+}
 
 func (s roundService) Follow(ctx context.Context, request *fedfencev1.FollowRequest, stream *connect.ServerStream[fedfencev1.FollowResponse]) error {
 	position, leaderSeenTime := request.GetAfterPosition(), time.Now()
@@ -68,8 +71,13 @@ func (s roundService) Heartbeat(ctx context.Context, request *fedfencev1.Heartbe
 	}
 	if presence := request.GetPresence(); presence != nil {
 		presence.Name = getCaller(ctx).Name
+		s.outdated.adjustPresence(presence)
 	}
-	return s.sendHeartbeat(ctx, request)
+	response, err := s.sendHeartbeat(ctx, request)
+	if err == nil {
+		s.outdated.observeAggregators(request.GetPresence().GetName(), response.GetAggregators())
+	}
+	return response, err
 }
 
 func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequest) (*fedfencev1.CommitResponse, error) {
@@ -81,6 +89,10 @@ func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequ
 	result, err := s.proposeAsCaller(ctx, request.GetCommand())
 	if err != nil {
 		return nil, err
+	}
+	if publish := request.GetCommand().GetPublish(); publish != nil && result.GetRejection() != nil {
+		study, _ := s.ledger.GetStudy(publish.GetStudyId()) // An unknown study says nothing about the caller's release.
+		s.outdated.observePublication(getCaller(ctx).Name, publish, study)
 	}
 	return &fedfencev1.CommitResponse{Rejection: result.GetRejection(), Position: result.GetRecord().GetPosition()}, nil
 }

@@ -118,7 +118,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewDeviceServiceHandler(deviceService{s}, options))
 	mux.Handle(fedfencev1connect.NewProgressServiceHandler(&progressService{server: s}, options))
 	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
-	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
+	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s, new(outdatedCoordinators)}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
 	mux.Handle(fedfencev1connect.NewSecurityServiceHandler(securityService{s}, options))
 	mux.Handle(fedfencev1connect.NewHistoryServiceHandler(historyService{s}, options))
