@@ -4,6 +4,6 @@
 - **Found by:** a tester of the fixes, a model.
 - **Symptom:** the category `Subtotal`, a row with two column names as values, and a title that names columns were refused. This was never released.
 - **Cause:** the first fixes of the totals and header bugs were too broad.
-- **Fix:** `Subtotal` may be a value. Only rows that a criterion excludes are compared with the header, because the others are validated. An earlier header needs a value below a shared name.
+- **Fix:** `Subtotal` may be a value. A row with a missing value is no header. A first attempt compared only excluded rows with the header, which caused [reordered-header-makes-device-eligible](reordered-header-makes-device-eligible.md). An earlier header needs a value below a shared name.
 - **Test:** `TestRowOfTotalsIsRefusedAndAValueIsNot`, which fails without the fix.
 - **Cost:** none.

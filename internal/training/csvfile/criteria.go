@@ -2,7 +2,6 @@ package csvfile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -64,7 +63,7 @@ func (f *Filter) SelectRows(reading Reading) *Table {
 	selected.selectRow = func(row Row) (bool, error) {
 		isSelected, err := f.matchesRow(row, reading)
 		if !isSelected && f.isOtherHeader(row, reading) {
-			return false, errors.New("row is another header: give concatenated files the same columns in the same order")
+			return false, errOtherHeader
 		}
 		return isSelected, err
 	}
@@ -79,6 +78,10 @@ func (f *Filter) isOtherHeader(row Row, reading Reading) bool {
 	var hasInvalidCell, hasOnlyText bool
 	if reading.CheckCells != nil {
 		hasInvalidCell, hasOnlyText = reading.CheckCells(f.table.padRow(row))
+	}
+	for i, index := range f.indexes {
+		cell := f.table.padRow(row).cells[index]
+		hasInvalidCell = hasInvalidCell || f.criteria[i].IsOrdering() && !cells.IsNumber(cell) && !cells.IsUnknown(cell)
 	}
 	// A data row may have a column's name as a value, such as "stroke", but then in a valid cell or an unread one.
 	return hasInvalidCell && (hasCriterionName || names.countMatches(row.cells) > 1) || hasOnlyText && !slices.ContainsFunc(row.cells, cells.IsNumber)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func readTable(t *testing.T, content string) (*Table, error) {
@@ -84,6 +86,7 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 		"unread address":     "age,label,address\n41,é,\"1 Le Loi\nHue, ward 2, VN\"\n,b,\n",
 		"title with names":   "Measures,age,label\nExported today,,\nage,label,a,b\n41,é,,\n,b,,\n",
 		"unnamed notes":      "age,label,\n41,é,note\n,b,\n",
+		"unread note":        "age,label,notes\n41,é,\"Dizzy\n2 tablets, morning, noon, evening\"\n,b,\n",
 		"grouped header":     "age,label\nage,label,notes\n41,é,\n,b,\n",
 	} {
 		rows, err := readCells(t, content)
@@ -103,18 +106,20 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"age,label,x\n1,a,\"\n2,b,\"\n3,c,\"\n": "line 2: a quote begins a cell of several lines",
 		"age,label,x\n1,a,\"\nb\"\n3,c,\"\n":    "line 4: a quote is not closed",
 		",day,age,a,b,c\n0,Mon,80,1,5,x\n1,Tue,90,3,5,x\n2,Total,170,2,5,x\n": "line 4: the row begins with \"Total\"",
-		"1,2\n3,age\n4,5\n":                          "line 1: no header names the column",
-		"id,age\n1,41\nTotal:,41\n":                  "line 3: the row begins with \"Total:\"",
-		"age,label,x\n1,a,\n2,5,b,\n":                "line 3: row has 4 cells, but line 1 has 3",
-		"age,label,\n1,a\n2,5,b\n":                   "line 3: row has 3 cells, but line 2 has 2",
-		"age,label,\n1,5,a\n2,5,b\n":                 "line 2: every row has a value in the last column, which has no name",
-		"age\n41\nage,label\n42,b\n":                 "line 3: row has 2 cells",
-		"age,label,x\n1,a,\"dizzy, tired\n2,b,2\"\n": "line 2: a quote begins a cell of several lines",
-		"age,label\n1,a\nage,label,x\n2,b,c\n":       "line 3: row has 3 cells",
-		"age,label\n1,a\nage;label\n2;b\n":           "line 3: row has 1 cells",
-		"age,label,x\n1,a,\"\n2,b,\"\n":              "line 2: a quote begins a cell of several lines",
-		"age,x,y\n1,\"a,1\n2,b,1\n3,2\",1\n":         "line 2: a quote begins a cell of several lines",
-		compressText(t, cleanText)[0:20]:             "unexpected EOF",
+		"age,label\n1,a\nlabel,age\nb,2\n":                                    "line 3: row is another header",
+		"age,x,label\n1,2,a\nx2,AGE,Label\n":                                  "line 3: row is another header",
+		"1,2\n3,age\n4,5\n":                                                   "line 1: no header names the column",
+		"id,age\n1,41\nTotal:,41\n":                                           "line 3: the row begins with \"Total:\"",
+		"age,label,x\n1,a,\n2,5,b,\n":                                         "line 3: row has 4 cells, but line 1 has 3",
+		"age,label,\n1,a\n2,5,b\n":                                            "line 3: row has 3 cells, but line 2 has 2",
+		"age,label,\n1,5,a\n2,5,b\n":                                          "line 2: every row has a value in the last column, which has no name",
+		"age\n41\nage,label\n42,b\n":                                          "line 3: row has 2 cells",
+		"age,label,x\n1,a,\"dizzy, tired\n2,b,2\"\n":                          "line 2: a quote begins a cell of several lines",
+		"age,label\n1,a\nage,label,x\n2,b,c\n":                                "line 3: row has 3 cells",
+		"age,label\n1,a\nage;label\n2;b\n":                                    "line 3: row has 1 cells",
+		"age,label,x\n1,a,\"\n2,b,\"\n":                                       "line 2: a quote begins a cell of several lines",
+		"age,x,y\n1,\"a,1\n2,b,1\n3,2\",1\n":                                  "line 2: a quote begins a cell of several lines",
+		compressText(t, cleanText)[0:20]:                                      "unexpected EOF",
 	} {
 		_, err := readCells(t, content)
 		require.ErrorContains(t, err, message, content)
@@ -123,24 +128,35 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 
 func TestRowOfTotalsIsRefusedAndAValueIsNot(t *testing.T) {
 	for rows, isRefused := range map[string]bool{
-		"01,80\nTotal,80\nkind,age\n02,70\nTotal,70\n": true,
-		"01,80\nTotal,80\n02,70\n":                     true,
-		"Hue,80\nHue,90\nTotal,170\nVinh,70\n":         true,
-		"Hue,80\nGrand Total,80\nVinh,70\n":            true,
-		"A1,2\nTổng cộng,2\n":                          true,
-		"Lan,80\nTotal,80\n":                           true,
-		"Total,60\nPartial,70\nTotal,60\n":             false,
-		"Total,60\n":                                   false,
-		"Subtotal,70\nDistal,72\n":                     false,
-		"Total,70\n,72\n":                              false,
-		"Vu,101\nSum,102\n":                            false,
-		"Mon,80\nTotal (1 day),80\nTue,1\n":            true,
-		"Vu,Lan\nSum,Mei\n":                            false,
+		"01,80\nTotal,80\nkind,age\n02,70\nTotal,70\n":                  true,
+		"01,80\nTotal,80\n02,70\n":                                      true,
+		"Hue,80\nHue,90\nTotal,170\nVinh,70\n":                          true,
+		"Hue,80\nGrand Total,80\nVinh,70\n":                             true,
+		"A1,2\nTổng cộng,2\n":                                           true,
+		"Lan,80\nTotal,80\n":                                            true,
+		"Total,60\nPartial,70\nTotal,60\n":                              false,
+		"Total,60\n":                                                    false,
+		"Subtotal,70\nDistal,72\n":                                      false,
+		"Total,70\n,72\n":                                               false,
+		"Vu,101\nSum,102\n":                                             false,
+		"Mon,80\nTotal (1 day),80\nTue,1\n":                             true,
+		"Total,250\nPartial,100\nPartial,200\nTotal,300\nPartial,150\n": false,
+		"Vu,Lan\nSum,Mei\n":                                             false,
 	} {
 		for _, indent := range []string{"", ","} {
 			_, err := readCells(t, indent+strings.ReplaceAll("kind,age\n"+rows, "\n", "\n"+indent))
 			require.Equal(t, isRefused, err != nil && strings.Contains(err.Error(), "row of totals"), "%q: %v", rows, err)
 		}
+	}
+}
+
+func TestEligibilityIsNotReadBelowAnotherHeader(t *testing.T) {
+	terms := &protocol.Terms{Criteria: []protocol.Criterion{{Column: "age", Operator: ">=", Value: "65"}}}
+	for _, header := range []string{"weight,age,falls", "pulse,weight,falls"} {
+		path := filepath.Join(t.TempDir(), "data.csv")
+		require.NoError(t, os.WriteFile(path, []byte("age,weight,falls\n30,70,0\n"+header+"\n70,30,1\n"), 0o600))
+		_, err := HasEligibleRow(path, terms)
+		require.ErrorContains(t, err, "line 3: row is another header", header)
 	}
 }
 

@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -83,4 +84,20 @@ func (t *Table) hasRowBefore(line int, sharedNames, expected nameSet) bool {
 		}
 	}
 	return false
+}
+
+var errOtherHeader = errors.New("row is another header: give concatenated files the same columns in the same order")
+
+// isReorderedHeader reports whether row has several of the header's names, not all in their own columns,
+// and no other number or missing value. A data row may have a column's name as its value, such as "stroke".
+func (t *Table) isReorderedHeader(row Row, names nameSet) bool {
+	hasMovedName := false
+	for i, cell := range row.cells[:countCells(row.cells)] {
+		if name := CollapseName(cell); names[name] {
+			hasMovedName = hasMovedName || i >= len(t.header) || CollapseName(t.header[i]) != name
+		} else if cells.IsNumber(cell) || cells.IsMissing(cell) && (i > 0 || cell != "") {
+			return false
+		}
+	}
+	return hasMovedName && names.countMatches(row.cells) > 1
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // quoteCheck finds quotes that may be text, such as ditto or inch marks, and yet enclose whole rows.
@@ -51,6 +53,8 @@ func enclosesRow(row Row, separator byte) bool {
 	return len(first) >= len(row.cells) && slices.ContainsFunc(strings.Split(laterLines, "\n"), func(line string) bool {
 		later := splitLine(line)
 		return len(later) == len(row.cells) && digitIndexes == nil ||
-			len(later) >= len(row.cells) && slices.ContainsFunc(digitIndexes, func(i int) bool { return hasDigit(later[i]) })
+			len(later) >= len(row.cells) && slices.ContainsFunc(digitIndexes, func(i int) bool {
+				return hasDigit(later[i]) && cells.IsNumber(later[i]) == cells.IsNumber(first[i])
+			})
 	})
 }

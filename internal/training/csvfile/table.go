@@ -58,7 +58,11 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	var quotes quoteCheck
 	var firstComplete Row
 	hasRow, totalLabelIndex, fillsUnnamedEnd := false, -1, t.countRequiredCells() < len(t.Names)
+	headerNames := newNameSet(t.header)
 	handleRow := func(row Row) error {
+		if t.isReorderedHeader(row, headerNames) {
+			return errOtherHeader
+		}
 		fillsUnnamedEnd = fillsUnnamedEnd && countCells(row.cells) == len(t.Names)
 		if err := cmp.Or(t.checkWidth(row, &firstComplete), quotes.addRow(row, t.body.separator)); err != nil {
 			return err

@@ -40,7 +40,8 @@ func (t *Table) findTotalLabel(row Row) (index int, canBeValue bool) {
 func (t *Table) checkTotals(labelIndex int) error {
 	var first, last Row
 	var sinceLabel, all columnSums
-	hasOtherWord, hasOtherDigit := false, false
+	// One sum among several rows with the label is a coincidence.
+	hasOtherWord, hasOtherDigit, labeledCount, sumCount := false, false, 0, 0
 	for row := range t.scanDataRows {
 		last = row
 		index, canBeValue := t.findTotalLabel(row)
@@ -51,15 +52,18 @@ func (t *Table) checkTotals(labelIndex int) error {
 			all.addRow(row)
 			continue
 		}
-		if !canBeValue || sinceLabel.matchesRow(row) {
+		if !canBeValue {
 			return t.newTotalsError(row)
+		}
+		if labeledCount++; sinceLabel.matchesRow(row) || all.matchesRow(row) {
+			sumCount++
 		}
 		if sinceLabel = (columnSums{}); first.cells == nil {
 			first = row
 		}
 	}
 	isOnlyInLastRow := first.Line == last.Line && strings.EqualFold(first.cells[labelIndex], "total") && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
-	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || all.matchesRow(first) {
+	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount || labeledCount == 1 && all.matchesRow(first) {
 		return t.newTotalsError(first)
 	}
 	return nil

@@ -71,8 +71,7 @@ func ReadList(path, keyColumn string) (*List, error) {
 			return err
 		}
 		key, _ := source.ReadCell(keyIndexes[0]) // parseRow has validated it.
-		if slices.ContainsFunc(table.Names, func(name string) bool { return name != "" && strings.EqualFold(name, key) }) ||
-			slices.Contains(parsed.cells, keyColumn) && !strings.ContainsAny(key, "0123456789@") {
+		if slices.ContainsFunc(table.Names, func(name string) bool { return name != "" && strings.EqualFold(name, key) }) {
 			return errors.New("row is another header: give concatenated lists the same columns in the same order")
 		}
 		if err := identifiers.addIdentifier(key, source.Line); err != nil {
