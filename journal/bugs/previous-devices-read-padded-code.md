@@ -5,5 +5,5 @@
 - **Symptom:** such a device uses records that a current one excludes.
 - **Cause:** it compares any two numbers by value.
 - **Fix:** none but upgrading the device. Quotes, as for `345.10`, would exclude all such devices from every new study with a criterion such as `smoker = 1`.
-- **Test:** the case of this name, which needs the program of 1f132b5.
+- **Test:** the case of this name, which needs the program of 1f132b5. `test/knownbugs/previous_devices_read_padded_code.py` shows it.
 - **Cost:** none.
