@@ -27,7 +27,7 @@ def encode_base64(data):
 
 def allocate_addresses(count):
     sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = ["127.0.0.1:%d" % s.getsockname()[1] for s in sockets]
+    addresses = [f"127.0.0.1:{s.getsockname()[1]}" for s in sockets]
     for s in sockets:
         s.close()
     return addresses
