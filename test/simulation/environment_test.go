@@ -144,10 +144,23 @@ func (p *process) CollectShares(ctx context.Context, calls []coordinator.Collect
 	if len(calls) > 0 {
 		p.reachStep(ctx, calls[0].Request.GetStudyId(), map[bool]step{true: stepCollectSets, false: stepCollectSums}[calls[0].Request.GetBitmapsOnly()])
 	}
-	return callPeers(ctx, p, names, timeouts, func(i int, peer *process) *fedfencev1.CollectResponse {
+	responses := callPeers(ctx, p, names, timeouts, func(i int, peer *process) *fedfencev1.CollectResponse {
 		response, _ := peer.aggregator.CollectShare(calls[i].Request)
 		return response
 	})
+	var maxDelay time.Duration
+	for i, call := range calls {
+		if p.getSumFailureDelay == nil || call.Peer.Name == p.name || len(responses[i].GetPackedSum()) == 0 {
+			continue
+		}
+		if delay := p.getSumFailureDelay(p, call); delay > 0 {
+			responses[i], maxDelay = nil, max(maxDelay, delay)
+		}
+	}
+	if maxDelay > 0 {
+		p.suspendTask(ctx, maxDelay)
+	}
+	return responses
 }
 
 func (p *process) ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage {

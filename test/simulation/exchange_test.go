@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -74,6 +75,8 @@ type exchange struct {
 	brokenStudy uint32
 	// blockedCalls has the callers and targets between which a firewall drops calls. Unlike a blocked link, it passes replies to the opposite calls.
 	blockedCalls map[[2]string]bool
+	// getSumFailureDelay, unless nil, returns the time after which a call of p for a nonempty sum fails, or 0 if it succeeds.
+	getSumFailureDelay func(p *process, call coordinator.CollectCall) time.Duration
 }
 
 func getAggregatorName(index int) string { return fmt.Sprint("aggregator-", index) }

@@ -167,8 +167,10 @@ type AggregatorPresence struct {
 	UnreachablePeers []string `protobuf:"bytes,71,rep,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
 	// The studies whose rounds this aggregator has recently failed to publish.
 	DeclinedStudyIds []uint32 `protobuf:"varint,72,rep,packed,name=declined_study_ids,json=declinedStudyIds,proto3" json:"declined_study_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The aggregators that answer this one, but whose sums it has recently failed to collect.
+	SlowPeers     []string `protobuf:"bytes,73,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AggregatorPresence) Reset() {
@@ -285,6 +287,13 @@ func (x *AggregatorPresence) GetDeclinedStudyIds() []uint32 {
 	return nil
 }
 
+func (x *AggregatorPresence) GetSlowPeers() []string {
+	if x != nil {
+		return x.SlowPeers
+	}
+	return nil
+}
+
 // ResourceLimit is the throughput that an aggregator measured while a resource was saturated.
 type ResourceLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +370,7 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\";\n" +
 	"\n" +
 	"Membership\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\x94\x04\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb3\x04\n" +
 	"\x12AggregatorPresence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
@@ -375,7 +384,9 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\x12\x1c\n" +
 	"\tencodings\x18F \x01(\rR\tencodings\x12+\n" +
 	"\x11unreachable_peers\x18G \x03(\tR\x10unreachablePeers\x12,\n" +
-	"\x12declined_study_ids\x18H \x03(\rR\x10declinedStudyIds\"m\n" +
+	"\x12declined_study_ids\x18H \x03(\rR\x10declinedStudyIds\x12\x1d\n" +
+	"\n" +
+	"slow_peers\x18I \x03(\tR\tslowPeers\"m\n" +
 	"\rResourceLimit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +
 	"\fsaturated_ms\x18\x02 \x01(\rR\vsaturatedMs\x12%\n" +

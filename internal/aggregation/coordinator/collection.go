@@ -79,6 +79,8 @@ type collection struct {
 	weightCap uint32
 	// deadline, unless it is zero, ends the calls that still make progress.
 	deadline time.Time
+	// failedSumNames are the aggregators that reported accepted updates, and then did not deliver a sum.
+	failedSumNames []string
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
@@ -171,7 +173,9 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 	var partials []partialAggregate
 	for i, response := range responses {
 		if response == nil {
-			stable = stable && c.partials[i].accepted.IsEmpty()
+			if p := c.partials[i]; !p.accepted.IsEmpty() {
+				stable, c.failedSumNames = false, append(c.failedSumNames, p.peer.Name)
+			}
 			continue
 		}
 		// Only the first release sends no process ID. It ignores a round's query, so its devices have trained instead.

@@ -74,11 +74,12 @@ type Coordinator struct {
 	// declineEndTimes has the ends of the resignations from single studies.
 	declineEndTimes map[uint32]time.Time
 	reachability    reachability
+	sumFailures     map[sumSource]sumFailure
 }
 
 // New returns a coordinator that holds no epoch yet.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time)}
+	return &Coordinator{config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time), sumFailures: make(map[sumSource]sumFailure)}
 }
 
 // Driver makes the decisions for one study. It is not safe for concurrent use.

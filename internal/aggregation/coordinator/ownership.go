@@ -36,12 +36,7 @@ func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 	ready, lowestPenalty := presence.ListReady(), math.MaxInt
 	isMixed := hasEarlierRelease(presence)
 	for _, peer := range ready {
-		penalty := 0
-		for _, other := range ready {
-			if peer.IsCutOffFrom(other) {
-				penalty++
-			}
-		}
+		penalty := countFaultyLinks(peer, ready)
 		if slices.Contains(peer.DeclinedStudyIDs, studyID) {
 			penalty += len(ready)
 		}
@@ -59,6 +54,23 @@ func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 		}
 	}
 	return names
+}
+
+// countFaultyLinks attributes a slow link to its sender, and also to its receiver if that reports most ready aggregators.
+// Otherwise a study would move on after each report, and lose a round to one slow sender at every coordinator.
+func countFaultyLinks(peer view.Peer, ready []view.Peer) int {
+	var count, slowSenderCount int
+	for _, other := range ready {
+		if peer.IsExcludedBy(other) {
+			count++
+		} else if other.IsExcludedBy(peer) {
+			slowSenderCount++
+		}
+	}
+	if 2*slowSenderCount > len(ready) {
+		count += slowSenderCount
+	}
+	return count
 }
 
 // chooseCoordinator uses rendezvous hashing, so a candidate that leaves or returns moves only its own studies.
@@ -111,6 +123,11 @@ func (c *Coordinator) DisableCoordination() {
 // localError is the failure of a step that may succeed on another aggregator.
 type localError struct{ error }
 
+// getDeclineTime returns the time of declinedRoundCount rounds that each end after delay, and at least minDeclineTime.
+func getDeclineTime(study *fedfencev1.Study, delay time.Duration) time.Duration {
+	return max(declinedRoundCount*(time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond+delay), minDeclineTime)
+}
+
 // recordLocalFailure declines the study once steps have failed repeatedly for stepFailureTimeout.
 func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time) {
 	if d.localFailureTime.IsZero() {
@@ -118,7 +135,7 @@ func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time
 	} else if now := d.config.Environment.ReadClock(); now.Sub(d.localFailureTime) >= stepFailureTimeout {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.declineEndTimes[d.studyID] = now.Add(max(declinedRoundCount*time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond, minDeclineTime))
+		d.declineEndTimes[d.studyID] = now.Add(getDeclineTime(study, 0))
 	}
 }
 
@@ -130,6 +147,6 @@ func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
 	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
 	return &fedfencev1.AggregatorPresence{
 		Name: c.config.Name, Encodings: uint32(protocol.AllEncodings), DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
-		UnreachablePeers: c.listUnreachablePeersLocked(), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
+		UnreachablePeers: c.listUnreachablePeersLocked(), SlowPeers: c.listSlowPeersLocked(now), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
 	}
 }

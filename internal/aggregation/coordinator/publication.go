@@ -56,6 +56,8 @@ type publication struct {
 	// holders have staged the last candidate, and the summands of its derivation.
 	holders       []*fedfencev1.ModelHolder
 	summandHashes [][]byte
+	// collectionTime is the duration of all collections.
+	collectionTime time.Duration
 }
 
 // finishRound publishes or aborts the study's closed round.
@@ -84,6 +86,8 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		return err
 	}
 	p.aggregate = newAggregate(tensor.NewRoundFormat(study), d.noise.values)
+	// An earlier report would move the study while this coordinator publishes the shares that it has.
+	defer p.recordSumOutcomes()
 	return p.repeatAttempts(ctx)
 }
 
@@ -128,8 +132,15 @@ func (p *publication) getDelayMs() int64 {
 
 // attemptPublish collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
 func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, error) {
+	startTime := p.config.Environment.ReadClock()
 	if err := p.collection.collectShares(ctx); err != nil {
 		return nil, fmt.Errorf("collect: %w", err)
+	}
+	endTime := p.config.Environment.ReadClock()
+	p.collectionTime += endTime.Sub(startTime)
+	if _, isFresh := p.config.View.GetTime(endTime); !isFresh || p.config.View.GetStudy(p.studyID).GetEpoch() != p.study.GetEpoch() {
+		// The calls of a paused, isolated or replaced coordinator fail on healthy links too.
+		p.collection.failedSumNames = nil
 	}
 	unreachableCount := p.collection.countUnreachable()
 	if 2*unreachableCount > p.collection.readyCount && p.getRemainingMs() > 2*publicationReserveMs {

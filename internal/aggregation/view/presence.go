@@ -25,6 +25,8 @@ type Peer struct {
 	DeclinesCoordination bool
 	// DeclinedStudyIDs are the studies that it has recently failed to publish.
 	DeclinedStudyIDs []uint32
+	// SlowPeerNames are the aggregators whose sums it has recently failed to collect.
+	SlowPeerNames []string
 	// unreachableNames are the aggregators that it cannot call.
 	unreachableNames []string
 	// CPULimit and LinkLimit are nil unless the resource has been saturated.
@@ -46,6 +48,11 @@ func (p Peer) IsCutOffFrom(other Peer) bool {
 	return p.IsReady() && other.IsReady() && (slices.Contains(p.unreachableNames, other.Name) || slices.Contains(other.unreachableNames, p.Name))
 }
 
+// IsExcludedBy reports whether the aggregator is cut off from coordinator or too slow for it, and so must accept no updates for its studies.
+func (p Peer) IsExcludedBy(coordinator Peer) bool {
+	return p.IsCutOffFrom(coordinator) || p.IsReady() && coordinator.IsReady() && slices.Contains(coordinator.SlowPeerNames, p.Name)
+}
+
 // Presence is the set of nodes as of the latest heartbeat. It is immutable.
 type Presence struct {
 	// Aggregators is sorted by name.
@@ -65,7 +72,7 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 		next.Aggregators = append(next.Aggregators, Peer{
 			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
 			DeclinesCoordination: reported.GetDeclinesCoordination(), DeclinedStudyIDs: reported.GetDeclinedStudyIds(), unreachableNames: reported.GetUnreachablePeers(),
-			CPULimit: reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(),
+			CPULimit: reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(), SlowPeerNames: reported.GetSlowPeers(),
 			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond, encodings: protocol.Encodings(reported.GetEncodings()),
 		})
 	}
@@ -82,7 +89,7 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 func (p Presence) hasSameReadiness(other Presence) bool {
 	return p.Complete == other.Complete && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
 		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination && a.encodings == b.encodings &&
-			slices.Equal(a.DeclinedStudyIDs, b.DeclinedStudyIDs) && slices.Equal(a.unreachableNames, b.unreachableNames)
+			slices.Equal(a.DeclinedStudyIDs, b.DeclinedStudyIDs) && slices.Equal(a.unreachableNames, b.unreachableNames) && slices.Equal(a.SlowPeerNames, b.SlowPeerNames)
 	})
 }
 
@@ -95,19 +102,19 @@ func (p Presence) FindAggregator(name string) (Peer, bool) {
 	return p.Aggregators[i], true
 }
 
-// AreCutOff is IsCutOffFrom by name. It is false for an unknown name.
-func (p Presence) AreCutOff(firstName, secondName string) bool {
-	first, _ := p.FindAggregator(firstName)
-	second, _ := p.FindAggregator(secondName)
-	return first.IsCutOffFrom(second)
+// AreCutOff is IsExcludedBy by name. It is false for an unknown name.
+func (p Presence) AreCutOff(peerName, coordinatorName string) bool {
+	peer, _ := p.FindAggregator(peerName)
+	coordinator, _ := p.FindAggregator(coordinatorName)
+	return peer.IsExcludedBy(coordinator)
 }
 
-// RestrictToCoordinator returns a presence in which the aggregators that are cut off from the named one are not ready.
+// RestrictToCoordinator returns a presence in which the aggregators that the named one excludes are not ready.
 func (p Presence) RestrictToCoordinator(name string) Presence {
 	coordinator, _ := p.FindAggregator(name)
 	p.Aggregators = slices.Clone(p.Aggregators)
 	for i, peer := range p.Aggregators {
-		if peer.IsCutOffFrom(coordinator) {
+		if peer.IsExcludedBy(coordinator) {
 			p.Aggregators[i].silence = readyTimeout
 		}
 	}

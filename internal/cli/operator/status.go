@@ -186,6 +186,8 @@ func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.Get
 		}
 		if names := presence.GetUnreachablePeers(); len(names) > 0 {
 			record.Detail = command.UserText("cannot reach the peer port of " + strings.Join(names, ", "))
+		} else if names := presence.GetSlowPeers(); len(names) > 0 {
+			record.Detail = command.UserText("recently failed to collect the sums of " + strings.Join(names, ", "))
 		} else if studyIDs := presence.GetDeclinedStudyIds(); len(studyIDs) > 0 {
 			record.Detail = command.UserText(fmt.Sprint("recently failed to publish the studies ", studyIDs))
 		}
