@@ -145,8 +145,15 @@ func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
-	return &fedfencev1.AggregatorPresence{
+	presence := &fedfencev1.AggregatorPresence{
 		Name: c.config.Name, Encodings: uint32(protocol.AllEncodings), DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
 		UnreachablePeers: c.listUnreachablePeersLocked(), SlowPeers: c.listSlowPeersLocked(now), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
 	}
+	// An earlier release ignores reported links, and would keep accepting updates that this aggregator cannot collect.
+	for _, name := range slices.Concat(presence.GetUnreachablePeers(), presence.GetSlowPeers()) {
+		if peer, isKnown := c.config.View.GetPresence().FindAggregator(name); isKnown && peer.IsReady() && peer.RunsEarlierRelease() {
+			presence.DeclinesCoordination = true
+		}
+	}
+	return presence
 }

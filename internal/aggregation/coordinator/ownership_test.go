@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -65,4 +66,25 @@ func TestAggregatorsOfMixedReleasesAgreeOnEachCoordinator(t *testing.T) {
 		// Earlier releases choose candidates[id % len(candidates)], so "released" acquires exactly the odd IDs.
 		require.Equal(t, id%2 == 0, New(Config{Name: "current", View: v}).NewDriver(id).shouldAcquire(&fedfencev1.Study{Id: id}, false), id)
 	}
+}
+
+func TestAggregatorCutOffFromAnEarlierReleaseDeclinesCoordination(t *testing.T) {
+	e, v := new(stormEnvironment), view.New()
+	c := New(Config{Name: "self", View: v, Environment: e, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64)}))
+	declinesAfterProbes := func(failedNames ...string) bool {
+		for range 2 * resignationTime / ProbeInterval {
+			e.now += ProbeInterval
+			v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{
+				{Name: "self", Encodings: 1}, {Name: "current", Encodings: 1}, {Name: "released"},
+			}}, e.ReadClock(), e.ReadClock())
+			c.RecordProbes(e.ReadClock(), failedNames)
+		}
+		return c.NewPresence().GetDeclinesCoordination()
+	}
+	require.False(t, declinesAfterProbes("current"))
+	require.True(t, declinesAfterProbes("released"))
+	require.False(t, declinesAfterProbes())
+	c.sumFailures[sumSource{1, "released"}] = sumFailure{backoffEndTime: e.ReadClock().Add(time.Hour)}
+	require.True(t, declinesAfterProbes())
 }
