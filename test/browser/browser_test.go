@@ -112,9 +112,9 @@ func (p *page) waitForText(selector, text string) {
 	p.waitUntil(fmt.Sprintf("%s?.innerText.includes(%q)", showElement(selector), text))
 }
 
-func (p *page) waitUntilTextIsAbsent(selector, text string) {
+func (p *page) waitUntilStatusLacks(text string) {
 	p.t.Helper()
-	p.waitUntil(fmt.Sprintf("!%s.innerText.includes(%q)", showElement(selector), text))
+	p.waitUntil(fmt.Sprintf("!document.getElementById('status').innerText.includes(%q)", text))
 }
 
 func (p *page) countElements(selector string) int {

@@ -65,12 +65,7 @@ func TestDecisionScenarios(t *testing.T) {
 		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			runner := startDecisionRunner(t)
-			for _, step := range scenario.Steps {
-				t.Log(step)
-				action, argument, _ := strings.Cut(step, " ")
-				runner.runStep(action, argument)
-			}
+			startDecisionRunner(t).runSteps(scenario.Steps...)
 		})
 	}
 }
@@ -115,6 +110,14 @@ func (r *decisionRunner) interceptRequest(writer http.ResponseWriter, request *h
 		}
 	}
 	writer.WriteHeader(http.StatusBadGateway)
+}
+
+func (r *decisionRunner) runSteps(steps ...string) {
+	for _, step := range steps {
+		r.t.Log(step)
+		action, argument, _ := strings.Cut(step, " ")
+		r.runStep(action, argument)
+	}
 }
 
 func (r *decisionRunner) runStep(action, argument string) {

@@ -76,3 +76,15 @@ func TestSearchIgnoresPunctuationAndCoversBothLists(t *testing.T) {
 		}
 	})
 }
+
+func TestLineOfDescriptionIsNoColumnLabel(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	e.createStudy("heart", heartTitle, `terms: {purpose: research, currency: USD, description: "We read:\nage: in whole years", eligibility: [age >= 40]}
+schedule: {round_duration: 1h}
+model: {architecture: logistic, label: num > 0, ranges: {age: [0, 100]}}`)
+	e.startPortal()
+	p := openPage(t, e.invitePatient().Link)
+	p.pressButtons("#enroll")
+	p.requireDialog("#review-1", "(?i)age of at least 40")
+}

@@ -116,12 +116,16 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 		e.startPortal()
 		invited, browser := e.invitePatient(), newProfile(t)
 		var isOffline, isReportedPending, hasFailedWrite atomic.Bool
+		var pageText atomic.Value
+		defer func() { t.Logf("the restarted page last had:\n%v", pageText.Load()) }()
 		e.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
 			switch {
 			case request.URL.Path == "/go-offline":
 				isOffline.Store(true)
 			case request.URL.Path == "/report-pending":
 				isReportedPending.Store(true)
+			case request.URL.Path == "/report-text":
+				pageText.Store(peekBody(request))
 			case isOffline.Load() && strings.HasSuffix(request.URL.Path, "/Write"):
 				hasFailedWrite.Store(true)
 				writer.WriteHeader(http.StatusBadGateway)
@@ -138,13 +142,16 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 			await fetch('/go-offline');
 			await clickElement('#revoke-1');
 			await clickElement('#dialog-submit');
-			await clickElement('#study-1 .badge.warning');
+			// The dialog closes once the revocation is stored.
+			await clickElement('body:not(:has(dialog)) #study-1 .badge.warning');
 			await fetch('/report-pending');`))
 		quitBrowser := browser.openWithDiskStorage(invited.Link)
 		e.WaitUntil("the revocation is pending", func() bool { return isReportedPending.Load() && hasFailedWrite.Load() })
 		quitBrowser()
 
-		e.proxy.setStartupScript(buildClickScript("for (const selector of ['#review-1', '[name=device]', '#dialog-submit']) await clickElement(selector);"))
+		e.proxy.setStartupScript(buildClickScript(`
+			setInterval(() => navigator.sendBeacon('/report-text', document.body?.innerText), 5000);
+			for (const selector of ['#review-1', '[name=device]', '#dialog-submit']) await clickElement(selector);`))
 		e.proxy.CloseClientConnections()
 		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[0].State)
 		browser.openWithDiskStorage(e.portalURL)

@@ -179,3 +179,27 @@ func TestBrowserDoesNotReturnToPageOfEarlierRelease(t *testing.T) {
 		p.waitForText("#enrollment", "Enroll in this browser")
 	})
 }
+
+// signReleasedRevocation returns the JSON of a pending revocation of study 1, as the earlier releases store it.
+func (p *page) signReleasedRevocation() string {
+	return evaluateScript[string](p, `Promise.all(['store.js', 'payload.js'].map(importModule))
+		.then(async ([{ getState }, { signRevocation }]) => JSON.stringify({ studyId: 1, signed: await signRevocation(getState().identity, 1) }))`)
+}
+
+func TestRevocationThatVersion1SignedWithoutSignerKeyIsSentAgain(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.page = s.openSecondBrowser()
+	s.updateRecord("record.outcomes.push({ id: " + s.signReleasedRevocation() + ".signed.payload, studyId: 1, isGrant: false, result: 'BAD_SIGNATURE' });")
+	s.reloadPage()
+	s.requireRevocation()
+	require.NotContains(t, s.getText("#status"), "refused")
+}
+
+func TestRevocationOfVersion2FollowsItsStudyThroughRestoreAndReload(t *testing.T) {
+	t.Parallel()
+	r := startDecisionRunner(t)
+	r.runSteps("grant alpha", "network offline")
+	r.updateRecord("record.pendingWrites.push(" + r.signReleasedRevocation() + ");")
+	r.runSteps("restart", "restore", "other_grant alpha", "other_grant beta", "learn_restore", "resend", "expect_active beta")
+}

@@ -113,3 +113,31 @@ func TestDeviceOfSuspendedMandateStaysSelected(t *testing.T) {
 		require.Contains(t, s.getText(selector), "the privacy used may be higher than shown")
 	}
 }
+
+func TestDescriptionOfAbandonedRestoreIsIgnored(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	e := s.exchange
+	s.portal.stopProcess()
+	e.restoreBackup(e.createBackup())
+	e.startPortal()
+	s.refreshUntil("#study-1", "Stopped after a system restore")
+	abandonedConfig := evaluateScript[string](s.page,
+		"fetch('/config.json').then(async (response) => JSON.stringify({ ...await response.json(), clusterId: 'ab'.repeat(16) }))")
+	e.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
+		switch filepath.Base(request.URL.Path) {
+		case "config.json":
+			_, _ = writer.Write([]byte(abandonedConfig))
+		case "Write":
+			writer.WriteHeader(http.StatusBadGateway)
+		default:
+			portal.ServeHTTP(writer, request)
+		}
+	})
+	s.pressButtons("#review-1", "#dialog-submit")
+	s.refreshState()
+	require.Contains(t, s.getText("#study-1"), "Joining: not saved yet")
+	e.proxy.unblockRequests()
+	s.waitForText("#status", "You gave consent")
+	require.NotContains(t, s.getText("#status"), "Lost:")
+}

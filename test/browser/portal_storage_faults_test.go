@@ -33,7 +33,7 @@ func (s participation) injectStorageFault(modePattern string) {
 
 func (p *page) endStorageFault() {
 	evaluateScript[bool](p, "window.isStorageIntact = true")
-	p.waitUntilTextIsAbsent("#status", storageWarning)
+	p.waitUntilStatusLacks(storageWarning)
 }
 
 // blockRequests fails the requests whose path ends with suffix, until unblockRequests.
@@ -80,7 +80,7 @@ func TestClearedSiteDataLosesKeyButNotRevocation(t *testing.T) {
 	s.refreshUntil("#enrollment", "Enroll in this browser")
 	require.Contains(t, s.getText("#status"), "Not saved yet")
 	s.exchange.proxy.unblockRequests()
-	s.waitUntilTextIsAbsent("#status", "Not saved yet")
+	s.waitUntilStatusLacks("Not saved yet")
 	require.Equal(t, "revoked", s.exchange.getAudit(s.invited.PatientID).Mandates[0].State)
 }
 
@@ -112,6 +112,31 @@ func TestFirstViewShowsRevocationThatOnlyLocalStorageHas(t *testing.T) {
 	require.Equal(t, "Revoking: not saved yet", evaluateScript[string](s.page, "window.firstBadge"))
 }
 
+func TestOpenTabSendsRevocationThatAnotherTabStoredOnlyInLocalStorage(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.storeInLocalStorage(s.signReleasedRevocation())
+	s.refreshState()
+	s.requireRevocation()
+}
+
+func (p *page) storeInLocalStorage(write string) {
+	evaluateScript[any](p, "((write) => localStorage.setItem('revocation/1/' + write.signed.payload, JSON.stringify(write)))("+write+")")
+}
+
+func TestRemovedKeyIsDeletedWhileQuotaIsExceeded(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	evaluateScript[bool](s.page, `window.deleteValue = IDBObjectStore.prototype.delete,
+		['put', 'add', 'delete'].forEach((name) => { IDBObjectStore.prototype[name] = function () { this.transaction.abort(); }; }), true`)
+	s.pressButtons("#remove-key", "#dialog-submit")
+	s.waitForText("#status", "still stored in this browser")
+	evaluateScript[bool](s.page, "IDBObjectStore.prototype.delete = deleteValue, true")
+	s.waitUntilStatusLacks("still stored in this browser")
+	s.reloadPage()
+	s.waitForText("#enrollment", "Enroll in this browser")
+}
+
 func TestChangesOfAnotherPatientAreNotAppliedToUnreadableRecord(t *testing.T) {
 	t.Parallel()
 	s, path := startParticipation(t), filepath.Join(t.TempDir(), "patient.json")
@@ -133,7 +158,7 @@ func TestChangesOfAnotherPatientAreNotAppliedToUnreadableRecord(t *testing.T) {
 	requireOwner()
 	require.Contains(t, s.getText("#status"), "Not saved yet")
 	e.proxy.unblockRequests()
-	s.waitUntilTextIsAbsent("#status", "Not saved yet")
+	s.waitUntilStatusLacks("Not saved yet")
 	require.Equal(t, "revoked", e.getAudit(guest["patient_id"].(string)).Mandates[0].State)
 	requireOwner()
 

@@ -101,5 +101,6 @@ func TestRecoveryCodeInEnrollmentFieldIsNeverSent(t *testing.T) {
 		require.ErrorContains(t, err, "was not sent")
 		require.Contains(t, string(saved), s.exchange.portalURL)
 		require.Contains(t, string(saved), s.invited.PatientID)
+		s.exchange.recoverIdentityFile(string(saved))
 	})
 }

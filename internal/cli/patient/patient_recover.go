@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -52,7 +53,9 @@ which keeps it out of the shell's history.`,
 
 func readRecoveryCode(cmd *cobra.Command, arguments []string) (protocol.RecoveryCode, error) {
 	if len(arguments) > 0 {
-		return protocol.ParseRecoveryCode(arguments[0])
+		// In the file that the portal saves, an explanation follows the code.
+		text, _, _ := strings.Cut(arguments[0], "\n\n")
+		return protocol.ParseRecoveryCode(text)
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "Enter the recovery code:")
 	lines := bufio.NewScanner(cmd.InOrStdin())

@@ -30,11 +30,11 @@ export async function fetchStudies({ omitsClosed }) {
   return studies;
 }
 
-/** Returns the ID of the study with the name, or undefined. It fetches no terms documents. */
-export async function fetchStudyId(name) {
+/** Returns the ID of the first study that satisfies isMatch, or undefined. It fetches no terms documents. */
+export async function fetchStudyId(isMatch) {
   for (let firstId = 1; firstId;) {
     const page = await callLedger('StudyService/ListStudies', { firstId, knownTermsPosition: Number.MAX_SAFE_INTEGER });
-    const study = page.studies?.find((other) => other.name === name);
+    const study = page.studies?.find(isMatch);
     if (study) return study.id;
     firstId = page.nextId;
   }

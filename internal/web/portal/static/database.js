@@ -12,6 +12,19 @@ const TIMEOUT_MS = 5_000;
  * disk. loadRecord receives the stored value, or undefined, and returns the record.
  */
 export function updateRecord(loadRecord, changes) {
+  return accessRecord(changes.length > 0 ? 'readwrite' : 'readonly', (store, stored) => {
+    const record = loadRecord(stored);
+    for (const mutate of changes) mutate(record);
+    if (changes.length > 0) store[stored ? 'put' : 'add'](record, RECORD_KEY);
+    return record;
+  });
+}
+
+/** Deletes the record if it satisfies isMatch. Unlike an update, that works while the quota is exceeded. */
+export const deleteRecord = (isMatch) => accessRecord('readwrite', (store, stored) => stored && isMatch(stored) && store.delete(RECORD_KEY));
+
+/** Resolves to the result of access(store, stored), once its transaction is complete. */
+function accessRecord(mode, access) {
   // A browser may close a connection at any time, so each transaction has its own, and is tried twice.
   const makeAttempt = () => new Promise((resolve, reject) => {
     let isExpired = false;
@@ -21,7 +34,7 @@ export function updateRecord(loadRecord, changes) {
     }, TIMEOUT_MS);
     openDatabase().then(async (database) => {
       try {
-        if (!isExpired) resolve(await runTransaction(database, loadRecord, changes));
+        if (!isExpired) resolve(await runTransaction(database, mode, access));
       } finally {
         database.close();
       }
@@ -39,10 +52,10 @@ function openDatabase() {
   });
 }
 
-function runTransaction(database, loadRecord, changes) {
+function runTransaction(database, mode, access) {
   return new Promise((resolve, reject) => {
-    let record;
-    const transaction = database.transaction(STORE_NAME, changes.length > 0 ? 'readwrite' : 'readonly', { durability: 'strict' });
+    let result;
+    const transaction = database.transaction(STORE_NAME, mode, { durability: 'strict' });
     const store = transaction.objectStore(STORE_NAME);
     const countRequest = store.count(RECORD_KEY);
     const getRequest = store.get(RECORD_KEY);
@@ -53,11 +66,9 @@ function runTransaction(database, loadRecord, changes) {
         transaction.abort();
         return;
       }
-      record = loadRecord(stored);
-      for (const mutate of changes) mutate(record);
-      if (changes.length > 0) store[stored ? 'put' : 'add'](record, RECORD_KEY);
+      result = access(store, stored);
     };
-    transaction.oncomplete = () => resolve(record);
+    transaction.oncomplete = () => resolve(result);
     transaction.onabort = () => reject(transaction.error ?? new Error('IndexedDB transaction was aborted'));
   });
 }

@@ -8,7 +8,7 @@ import { resumePendingWork } from './patient.js';
 import { observePersistence } from './persistence.js';
 import { resumeRecoverySetup } from './recovery.js';
 import { isOutdated, refreshForRoute, refreshState } from './refresh.js';
-import { listPendingWrites, restoreRevocations, resumeRevocations } from './revocations.js';
+import { listPendingWrites, resumeRevocations } from './revocations.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getOwnerId, getState, hasStorageFailed, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
@@ -31,8 +31,7 @@ let linkCode = null;
 let linkTimeMs = 0;
 let linkDeviceKey = null;
 
-// shownOwnerId is null until the state is loaded.
-let shownOwnerId = null;
+let shownOwnerId = '';
 let hadStorageFailed = false;
 
 /** The tab keeps the code until the patient submits it, because the URL loses its fragment. */
@@ -93,13 +92,11 @@ function renderPage() {
 
 function handleStateChange() {
   const ownerId = getOwnerId(getState());
-  const isFirstState = shownOwnerId === null;
   // A dialog that one patient opened must not act for another.
   if (ownerId !== shownOwnerId) closeDialog();
   if (hadStorageFailed && !hasStorageFailed()) refreshState();
   [shownOwnerId, hadStorageFailed] = [ownerId, hasStorageFailed()];
   resumeRevocations();
-  if (isFirstState) restoreRevocations();
   resumePendingWork();
   resumeRecoverySetup();
   renderPage();
@@ -128,6 +125,7 @@ async function startPortal() {
     renderPage();
     refreshState();
   });
+  window.addEventListener('storage', resumeRevocations);
   window.addEventListener('online', refreshState);
   document.addEventListener('visibilitychange', () => document.hidden || refreshState());
   for (let isFirst = true; ; isFirst = false) {

@@ -11,6 +11,7 @@ export default {
   insecure: 'This page needs an HTTPS address to keep your key safe. Ask the registrar for the right address.',
   unsupported: 'This browser is too old for this page. Update it, or use another one. The registrar can also revoke your consent for you.',
   storageFailed: 'This browser cannot store data or read it right now. Still trying. Until it can, you cannot enroll here, and a change that is not saved yet may be lost if you close this page.',
+  keyRemovalPending: 'Your key and data are still stored in this browser, because it cannot delete them right now. Keep this page open, or clear this site’s data in the browser’s settings.',
   outdated: 'The consent record cannot be reached, so this page may be out of date. Still trying.',
   benchmarkHeading: 'This is a test system.',
   benchmarkNotice: 'Its operators can remove the noise that protects your data, so no study here is private. Do not use real health data.',

@@ -11,6 +11,7 @@ export default {
   insecure: 'Trang này cần địa chỉ HTTPS để bảo vệ khóa của bạn. Hãy hỏi bộ phận đăng ký để có địa chỉ đúng.',
   unsupported: 'Trình duyệt này quá cũ để mở trang. Hãy cập nhật hoặc dùng trình duyệt khác. Bộ phận đăng ký cũng có thể rút lại đồng ý giúp bạn.',
   storageFailed: 'Trình duyệt này hiện không lưu hoặc đọc được dữ liệu. Vẫn đang thử lại. Trong lúc đó bạn không thể đăng ký ở đây, và thay đổi chưa được lưu có thể mất nếu bạn đóng trang.',
+  keyRemovalPending: 'Khóa và dữ liệu của bạn vẫn còn trong trình duyệt này, vì hiện chưa xóa được. Hãy để trang này mở, hoặc xóa dữ liệu của trang web này trong phần cài đặt của trình duyệt.',
   outdated: 'Không kết nối được với sổ ghi nhận đồng ý, nên thông tin trên trang có thể đã cũ. Vẫn đang thử lại.',
   benchmarkHeading: 'Đây là hệ thống thử nghiệm.',
   benchmarkNotice: 'Người vận hành có thể loại bỏ nhiễu dùng để bảo vệ dữ liệu của bạn, nên không nghiên cứu nào ở đây bảo đảm riêng tư. Đừng dùng dữ liệu sức khỏe thật.',

@@ -12,14 +12,18 @@ const encodeText = (text) => encodeVariable(new TextEncoder().encode(text));
 export const computeHash = async (bytes) => [...new Uint8Array(await crypto.subtle.digest('SHA-256', Uint8Array.from(bytes)))];
 
 /** Returns a SignedPayload in its JSON form. */
-async function signPayload(identity, tag, fields, nonce = crypto.getRandomValues(new Uint8Array(NONCE_SIZE))) {
-  const payload = Uint8Array.from([
-    encodeText(tag), decodeHex(identity.clusterId), [...nonce],
-    decodeHex(identity.patientId), encodeInteger(4, identity.keyGeneration), fields,
-  ].flat(Infinity));
+export async function signBytes(identity, bytes) {
+  const payload = Uint8Array.from(bytes);
   const signature = await crypto.subtle.sign({ name: 'ECDSA', hash: 'SHA-256' }, identity.privateKey, payload);
   const signerKey = identity.signerKey && encodeBase64(identity.signerKey);
   return { payload: encodeBase64(payload), signature: encodeBase64(new Uint8Array(signature)), signerKey };
+}
+
+function signPayload(identity, tag, fields, nonce = crypto.getRandomValues(new Uint8Array(NONCE_SIZE))) {
+  return signBytes(identity, [
+    encodeText(tag), decodeHex(identity.clusterId), [...nonce],
+    decodeHex(identity.patientId), encodeInteger(4, identity.keyGeneration), fields,
+  ].flat(Infinity));
 }
 
 /** Returns the IDs and the nonce of a signed payload, in hexadecimal. */

@@ -27,15 +27,30 @@ export const isOutdated = () => !isLedgerReachable;
 /** Reports whether the ledger has accepted the key in a refresh that began at or after timeMs, a value of performance.now. */
 export const isKeyConfirmedSince = (timeMs) => confirmationTimeMs >= timeMs;
 
+/** Reports whether the ledger behind the portal has the identity's cluster ID. */
+async function isClusterServing(identity) {
+  try {
+    await fetchPatientKey(identity);
+    return true;
+  } catch (error) {
+    if (!(error instanceof Rejection)) throw error;
+    return error.reason !== 'INVALID_ARGUMENT';
+  }
+}
+
+/** A portal server may still have the description of a cluster that a restore replaced, which the page ignores. */
 export async function refreshConfig() {
   const config = await fetchConfig();
+  const { clusterId } = config;
   if (JSON.stringify(config) === JSON.stringify(getState().config) && !isRestoredCluster(getState(), config)) return config;
+  // Descriptions do not say which of two restores of one predecessor is the later one.
+  const isAmbiguous = (state) => isRestoredCluster(state, config) && !config.previousClusterIds.includes(state.identity.clusterId);
+  const isConfirmed = isAmbiguous(getState()) && await isClusterServing({ ...getState().identity, clusterId });
   await updateState((state) => {
-    // A portal server may still have the description of the cluster that a restore replaced.
-    if (state.config?.previousClusterIds?.includes(config.clusterId)) return;
-    if (isRestoredCluster(state, config)) beginRestore(state, config.clusterId);
+    if (state.config?.previousClusterIds?.includes(clusterId) || (isAmbiguous(state) && !isConfirmed)) return;
+    if (isRestoredCluster(state, config)) beginRestore(state, clusterId);
     state.config = config;
-  }, { cacheKey: `config/${config.clusterId}`, isForAnyOwner: true });
+  }, { cacheKey: `config/${clusterId}`, isForAnyOwner: true });
   return config;
 }
 

@@ -1,6 +1,7 @@
 // What a restore from a backup lost, from the difference between the stored audit and the restored one.
 
 import { affectsStudy, findMandate, getLatestMandate, hasEvent, listEvents } from './audit.js';
+import { addStudyName } from './writes.js';
 
 export const getLatestRestore = (audit) => audit?.revocations.findLast(({ kind }) => kind === 'RESTORE');
 
@@ -22,7 +23,8 @@ export function beginRestore(state, clusterId) {
   if (audit) state.beforeRestore = { audit, studies, pendingWrites: pendingWrites.filter(({ grant }) => grant) };
   Object.assign(state, {
     identity: { ...state.identity, clusterId },
-    pendingWrites: pendingWrites.filter(({ grant }) => !grant), outcomes: outcomes.filter(({ isGrant, result }) => !isGrant && result !== 'SAVED'),
+    pendingWrites: pendingWrites.filter(({ grant }) => !grant).map((write) => addStudyName(state, write)),
+    outcomes: outcomes.filter(({ isGrant, result }) => !isGrant && result !== 'SAVED'),
     viewedTerms: [], audit: null, acknowledgedPosition: 0, studies: [], catalogPosition: 0,
   });
 }
@@ -36,7 +38,9 @@ function countLostContributions(earlierAudit, restoredAudit) {
 export function completeRestore(state) {
   if (!state.beforeRestore || !getLatestRestore(state.audit)) return;
   const { audit, studies, pendingWrites } = state.beforeRestore;
-  const lostEvents = [...listEvents(audit).filter((event) => event.kind !== 'RESTORE' && !hasEvent(state.audit, event)).reverse(), ...pendingWrites]
+  const lostGrants = pendingWrites.filter(({ studyId, grant }) => !state.audit.mandates.some((mandate) =>
+    mandate.studyId === studyId && mandate.expiryMs === grant?.expiryMs && !hasEvent(audit, mandate)));
+  const lostEvents = [...listEvents(audit).filter((event) => event.kind !== 'RESTORE' && !hasEvent(state.audit, event)).reverse(), ...lostGrants]
     // The restored cluster may give the ID of a lost study to another.
     .map(({ studyId, scope, grant, kind }) => ({ studyId, kind, isGrant: Boolean(scope ?? grant), studies: studies.filter(({ id }) => id === studyId) }));
   const isRevoked = ({ position, studyId }) => {

@@ -8,12 +8,12 @@ import { affectsStudy } from './audit.js';
 import { fetchStudyId } from './catalog.js';
 import { accessLocalStorage } from './database.js';
 import { retryUntilAnswered } from './ledger.js';
-import { ALL_STUDIES, parseHeader, signRevocation } from './payload.js';
+import { ALL_STUDIES, parseHeader, signBytes, signRevocation } from './payload.js';
 import { refreshConfig, refreshState } from './refresh.js';
-import { decodeHex } from './shared/bytes.js';
+import { decodeBase64, decodeHex } from './shared/bytes.js';
 import { sleep } from './shared/dom.js';
 import { getState, hasStorageFailed, setIdentity, updateState } from './store.js';
-import { addOutcome, addPendingWrite, commitWrite, isPending, recordReceipt } from './writes.js';
+import { addOutcome, addPendingWrite, addStudyName, commitWrite, isForCurrentCluster, isPending, recordReceipt } from './writes.js';
 
 // Safari's IndexedDB can fail until the page is reloaded. So localStorage also has each pending revocation under this prefix.
 const BACKUP_KEY_PREFIX = 'revocation/1/';
@@ -28,7 +28,6 @@ const revocationsByNonce = new Map();
 const getNonce = (write) => parseHeader(write.signed).nonce;
 const isSettled = (state, write) => state.settledNonces.includes(getNonce(write));
 const isOwnWrite = (state, write) => parseHeader(write.signed).patientId === state.identity?.patientId;
-const isForCurrentCluster = (state, write) => parseHeader(write.signed).clusterId === state.identity?.clusterId;
 const listUnsettled = (state) => [...revocationsByNonce.values()].filter((write) => !isSettled(state, write));
 
 /** Returns the pending writes of the state's patient, with the revocations that the record lacks. */
@@ -47,13 +46,7 @@ function listBackups() {
 
 function saveBackup(write) {
   // An earlier release may read the copy after another patient has enrolled, whose key it would remove.
-  accessLocalStorage(() => localStorage.setItem(BACKUP_KEY_PREFIX + write.signed.payload, JSON.stringify({ ...write, removesKey: false })));
-}
-
-/** A restored cluster may give a study another ID, so a revocation also has the name. Earlier releases stored none. */
-function addStudyName(state, write) {
-  const study = isForCurrentCluster(state, write) ? state.studies.find(({ id }) => id === write.studyId) : null;
-  return { ...write, studyName: write.studyName ?? study?.name };
+  accessLocalStorage(() => localStorage.setItem(BACKUP_KEY_PREFIX + write.signed.payload, JSON.stringify({ ...write, removesKey: false, removesOwnKey: write.removesKey })));
 }
 
 /** With removesKey, the page deletes the patient's key and data once the revocation is saved. state is the one in which the patient chose studyId. */
@@ -71,17 +64,26 @@ export async function revokeConsent(studyId, { removesKey = false, state = getSt
   await storing;
 }
 
-/** Starts sending the record's revocations, unless this tab already does. */
+/** Starts sending the revocations that any tab has stored, in the record or only in localStorage, unless this tab already does. */
 export function resumeRevocations() {
-  getState().pendingWrites.filter(({ grant }) => !grant).forEach(startRevocation);
+  const state = getState();
+  state.pendingWrites.filter(({ grant }) => !grant).forEach(startRevocation);
+  for (const [, write] of listBackups()) adoptRevocation({ ...write, removesKey: write.removesOwnKey });
+  state.outcomes.filter((outcome) => lacksSignerKey(state, outcome)).forEach(async ({ id, studyId }) => {
+    adoptRevocation({ studyId, signed: await signBytes(state.identity, decodeBase64(id)) });
+  });
 }
 
-/** Starts sending the revocations that an earlier page could not store in IndexedDB. */
-export function restoreRevocations() {
-  for (const [, write] of listBackups()) {
-    startRevocation(write);
-    storeRevocation(write);
-  }
+/** The page of release 116244a omits signerKey, so the ledger refuses what it signs with a recovery code. Its outcome's id is the payload. */
+function lacksSignerKey(state, { id, isGrant, result }) {
+  const isNonce = /^[0-9a-f]{32}$/.test(id);
+  return !isGrant && result === 'BAD_SIGNATURE' && !isNonce && state.identity?.signerKey && isOwnWrite(state, { signed: { payload: id } });
+}
+
+function adoptRevocation(write) {
+  if (revocationsByNonce.has(getNonce(write))) return;
+  startRevocation(write);
+  if (!isSettled(getState(), write)) storeRevocation(write);
 }
 
 function storeRevocation(write) {
@@ -141,7 +143,8 @@ async function renewRevocation(write) {
   const state = getState();
   const { identity } = state;
   if (!isOwnWrite(state, write)) return write;
-  const studyId = write.studyName && !isForCurrentCluster(state, write) ? await fetchStudyId(write.studyName) : write.studyId;
+  const isSameStudy = ({ id, name, title }) => (write.studyName ? name === write.studyName : id === write.studyId && title === write.studyTitle);
+  const studyId = (write.studyName ?? write.studyTitle) && !isForCurrentCluster(state, write) ? await fetchStudyId(isSameStudy) : write.studyId;
   return studyId === undefined ? null : { studyId, signed: await signRevocation(identity, studyId, decodeHex(getNonce(write))) };
 }
 

@@ -1,7 +1,7 @@
 // The page's state: one IndexedDB record, which all tabs share. A tab of an earlier
 // release may read and write it too, so properties are only ever added.
 
-import { accessLocalStorage, updateRecord } from './database.js';
+import { accessLocalStorage, deleteRecord, updateRecord } from './database.js';
 import { sleep } from './shared/dom.js';
 
 const RECOVERY_INTERVAL_MS = 1_000;
@@ -68,9 +68,13 @@ let handleChange;
 let otherTabs;
 // storageId is in localStorage until the patient clears the site's data.
 let storageId;
+// storedOwnerId is that of the record on disk. isRemovalPending is set while only memory lacks its key.
+let storedOwnerId = '';
+let isRemovalPending = false;
 
 export const getState = () => state;
 export const hasStorageFailed = () => hasFailed;
+export const isKeyRemovalPending = () => isRemovalPending;
 
 const readStorageId = () => accessLocalStorage(() => localStorage.getItem('storageId'));
 
@@ -114,8 +118,19 @@ function loadRecord(stored) {
 async function storeChanges(changes) {
   const record = await updateRecord(loadRecord, changes.map(({ applyTo }) => applyTo));
   if (!readStorageId()) accessLocalStorage(() => localStorage.setItem('storageId', crypto.randomUUID()));
-  storageId = readStorageId();
+  [storageId, storedOwnerId, isRemovalPending] = [readStorageId(), getOwnerId(record), false];
   return record;
+}
+
+async function deleteRemovedKey() {
+  // Without storageId, no other tab takes the record for lost and stores it again.
+  accessLocalStorage(() => localStorage.removeItem('storageId'));
+  try {
+    await deleteRecord((stored) => getOwnerId(stored) === storedOwnerId);
+    [storedOwnerId, isRemovalPending] = ['', false];
+  } catch {
+    // The page says so, and recoverStorage tries again.
+  }
 }
 
 async function applyChanges(changes) {
@@ -131,6 +146,9 @@ async function applyChanges(changes) {
       change.applyTo(state);
       unsavedChanges = [...unsavedChanges.filter(({ cacheKey }) => !cacheKey || cacheKey !== change.cacheKey), change];
     }
+    if (isRemovalPending || !storedOwnerId || getOwnerId(state)) return;
+    isRemovalPending = true;
+    await deleteRemovedKey();
   };
   lastChange = lastChange.then(saveChanges, saveChanges);
   await lastChange;
@@ -143,6 +161,7 @@ async function recoverStorage() {
     await sleep(RECOVERY_INTERVAL_MS);
     const changes = unsavedChanges;
     const stored = await storeChanges(changes).catch(() => null);
+    if (isRemovalPending) await deleteRemovedKey().then(handleChange);
     if (!stored) continue;
     unsavedChanges = unsavedChanges.filter((change) => !changes.includes(change));
     if (unsavedChanges.length === 0) [state, hasFailed] = [stored, false];

@@ -5,10 +5,12 @@ import { decodeBase64, encodeHex } from './shared/bytes.js';
 const TERMS_TAG = 'fedfence/terms/1';
 const termsByDocument = new Map();
 
-/** A description ends with a line "COLUMN: LABEL" for each labeled column of the criteria. */
-function findColumnLabel(description, column) {
-  const prefix = `${column}: `;
-  return description.split('\n').findLast((line) => line.startsWith(prefix))?.slice(prefix.length) ?? '';
+/** Returns the label of each criterion's column. Labels are a last paragraph of the description that has only lines "COLUMN: LABEL". */
+function listColumnLabels(description, criteria) {
+  const prefixes = criteria.map(({ column }) => `${column}: `);
+  const lines = description.split('\n\n').slice(1).at(-1)?.split('\n') ?? [];
+  const labelLines = lines.every((line) => prefixes.some((prefix) => line.startsWith(prefix))) ? lines : [];
+  return prefixes.map((prefix) => labelLines.find((line) => line.startsWith(prefix))?.slice(prefix.length) ?? '');
 }
 
 function decodeDocument(bytes) {
@@ -33,7 +35,7 @@ function decodeDocument(bytes) {
   terms.texts = readList(() => ({
     language: readText(), title: readText(), description: readText(), purposeLabel: readText(), fieldLabels: terms.fields.map(() => readText()),
   }));
-  for (const text of terms.texts) text.columnLabels = terms.criteria.map(({ column }) => findColumnLabel(text.description, column));
+  for (const text of terms.texts) text.columnLabels = listColumnLabels(text.description, terms.criteria);
   if (offset < bytes.length) throw new Error(`terms document has ${bytes.length - offset} trailing bytes`);
   return terms;
 }

@@ -8,7 +8,7 @@ import { isKeyConfirmedSince, isOutdated, refreshState } from './refresh.js';
 import { getLatestRestore } from './restore.js';
 import { hasForeignRevocation } from './revocations.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
-import { canEnroll, hasStorageFailed, updateState } from './store.js';
+import { canEnroll, hasStorageFailed, isKeyRemovalPending, updateState } from './store.js';
 import { openGrant } from './view-grant.js';
 import { getStudyTitle } from './view-terms.js';
 
@@ -76,6 +76,7 @@ export function renderStatus(state, linkCode, linkTimeMs) {
     createRestoreBanner(state),
     state.audit?.closureTimeMs > 0 &&
       createBanner('warning', null, [translateKey('accountClosed', { date: formatDate(state.audit.closureTimeMs) })]),
+    isKeyRemovalPending() && createBanner('error', null, [translateKey('keyRemovalPending')]),
     hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
     !canEnroll(state) && linkCode && createInvitationBanner(state, linkCode, linkTimeMs),

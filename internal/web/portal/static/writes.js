@@ -6,6 +6,15 @@ import { parseHeader } from './payload.js';
 
 export const isPending = (state, write) => state.pendingWrites.some((other) => other.signed.payload === write.signed.payload);
 
+export const isForCurrentCluster = (state, write) => parseHeader(write.signed).clusterId === state.identity?.clusterId;
+
+/** A restored cluster may give a study another ID, so a revocation also has the name. A study that release 116244a stored has only a title. */
+export function addStudyName(state, write) {
+  const studies = isForCurrentCluster(state, write) ? state.studies : state.beforeRestore?.studies;
+  const study = studies?.find(({ id }) => id === write.studyId);
+  return { ...write, studyName: write.studyName ?? study?.name, studyTitle: write.studyTitle ?? study?.title };
+}
+
 export function addPendingWrite(state, write) {
   state.outcomes = state.outcomes.filter((outcome) => outcome.result !== 'SAVED' && !affectsStudy(write, outcome.studyId));
   state.pendingWrites.push(write);
