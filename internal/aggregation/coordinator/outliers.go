@@ -76,17 +76,8 @@ func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float6
 	for _, count := range counts {
 		total += float64(count)
 	}
-	// The total leaves out higher outliers, which would otherwise hide a lower one.
-	keptCount := len(counts)
-	for ; keptCount > 0; keptCount-- {
-		highest := counts[keptCount-1]
-		if highest <= maxMagnitudeRatio*counts[len(counts)/2] || float64(highest) <= maxShare*total {
-			break
-		}
-		total -= float64(highest)
-	}
 	for mandate, count := range countsByMandate {
-		if keptCount < len(counts) && count >= counts[keptCount] {
+		if count > maxMagnitudeRatio*counts[len(counts)/2] && float64(count) > maxShare*total {
 			outliers.Add(mandate)
 		}
 	}

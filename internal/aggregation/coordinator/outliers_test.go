@@ -56,7 +56,8 @@ func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
 		expected     []uint32
 	}{
 		"dominant":        {[]float32{1e6}, 9, 0.1, []uint32{0}},
-		"hidden by other": {[]float32{1e9, 1e6}, 9, 0.1, []uint32{0, 1}},
+		"two dominant":    {[]float32{2e6, 1e6}, 9, 0.1, []uint32{0, 1}},
+		"beside dominant": {[]float32{20_000, 700, 700}, 5, 0.1, []uint32{0}},
 		"within ratio":    {[]float32{640}, 9, 0.1, nil},
 		"small share":     {[]float32{1000}, 999, 0.1, nil},
 		"no majority":     {[]float32{1e6}, 1, 0.1, nil},
