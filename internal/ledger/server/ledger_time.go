@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
@@ -10,11 +12,38 @@ import (
 // timeCommitDelay bounds the rate of the log entries that anyone can cause with reads.
 const timeCommitDelay = 50 * time.Millisecond
 
+// timeRefreshTimeout bounds a read's wait for the disks. It is half of the clients' default attempt timeout.
+const timeRefreshTimeout = 500 * time.Millisecond
+
 // timeRefreshes lets concurrent reads share an entry that advances ledger time.
 type timeRefreshes struct {
 	sharedBarrier
 	// lastStartTime belongs to the running barrier.
 	lastStartTime time.Time
+	// pendingDeadline is timeRefreshTimeout after the proposal of the pending entry, or nil.
+	pendingDeadline atomic.Pointer[time.Time]
+}
+
+// awaitCommit shares a call of proposeTime, unless isCurrent. It returns nil after timeRefreshTimeout, because
+// the committed time never decreases either. After pendingDeadline it does so at once, so reads do not fill their lane.
+func (r *timeRefreshes) awaitCommit(ctx context.Context, isCurrent func() bool, proposeTime func() error) error {
+	deadline := cmp.Or(r.pendingDeadline.Load(), new(time.Now().Add(timeRefreshTimeout)))
+	waitContext, cancel := context.WithDeadline(ctx, *deadline)
+	defer cancel()
+	err := r.awaitBarrier(waitContext, 0, func() error {
+		if isCurrent() {
+			return nil
+		}
+		time.Sleep(time.Until(r.lastStartTime.Add(timeCommitDelay)))
+		r.lastStartTime = time.Now()
+		r.pendingDeadline.Store(new(r.lastStartTime.Add(timeRefreshTimeout)))
+		defer r.pendingDeadline.Store(nil)
+		return proposeTime()
+	})
+	if waitContext.Err() != nil {
+		return ctx.Err()
+	}
+	return err
 }
 
 // reportsLedgerTime is true of the reads that return ledger time, or decide with it whether a mandate has expired.
@@ -34,14 +63,11 @@ func (s *server) awaitCurrentTime(ctx context.Context) error {
 	if err := s.awaitBarrier(ctx); err != nil || !isConfirmed || s.isTimeCommitted(estimateMs) {
 		return err
 	}
-	return s.timeRefreshes.awaitBarrier(ctx, 0, func() error {
-		if estimateMs, _ := s.replica.GetLedgerTime(); s.isTimeCommitted(estimateMs) {
-			return nil
-		}
-		time.Sleep(time.Until(s.timeRefreshes.lastStartTime.Add(timeCommitDelay)))
-		s.timeRefreshes.lastStartTime = time.Now()
-		return s.proposeTime()
-	})
+	isCurrent := func() bool {
+		estimateMs, _ := s.replica.GetLedgerTime()
+		return s.isTimeCommitted(estimateMs)
+	}
+	return s.timeRefreshes.awaitCommit(ctx, isCurrent, s.proposeTime)
 }
 
 func (s *server) isTimeCommitted(estimateMs int64) bool {

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +41,29 @@ func TestReportedTimeNeverDecreasesAcrossReplicasAndRestarts(t *testing.T) {
 	for index := range replicaCount {
 		readTime(index)
 	}
+}
+
+func TestReadsDoNotWaitForSlowTimeCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refreshes timeRefreshes
+		measureWait := func(ctx context.Context, commitDuration time.Duration) time.Duration {
+			startTime := time.Now()
+			err := refreshes.awaitCommit(ctx, func() bool { return false }, func() error {
+				time.Sleep(commitDuration)
+				return nil
+			})
+			require.Equal(t, ctx.Err(), err)
+			return time.Since(startTime)
+		}
+		const fastCommit, slowCommit = 100 * time.Millisecond, 3 * time.Second
+		require.Equal(t, timeRefreshTimeout, measureWait(t.Context(), slowCommit))
+		require.Zero(t, measureWait(t.Context(), slowCommit), "the pending entry is overdue")
+		time.Sleep(2 * slowCommit)
+		require.Equal(t, fastCommit, measureWait(t.Context(), fastCommit))
+
+		ctx, cancel := context.WithTimeout(t.Context(), fastCommit)
+		defer cancel()
+		require.Equal(t, fastCommit, measureWait(ctx, slowCommit))
+		time.Sleep(slowCommit)
+	})
 }
