@@ -101,7 +101,8 @@ func (a *Aggregator) admitDevice(ctx context.Context, r *round, mandate uint32, 
 	if verdict == schedule.Admit {
 		// Repeated downloads are not in the backlog, so that no single device can fill it.
 		isLarge, remainingTime := len(task) >= schedule.MinBacklogBytes, time.Duration(r.info.GetCloseTimeMs()-timeMs)*time.Millisecond
-		if isLarge && int(selectedCount) >= v.guaranteedCount && !a.meter.HasDownloadCapacity(remainingTime) {
+		// If the link cannot deliver all of guaranteedCount, half of it still lets the round publish.
+		if isLarge && 2*int(selectedCount) >= v.guaranteedCount && !a.meter.HasDownloadCapacity(remainingTime) {
 			return nil, protocol.CodeCohortFull
 		}
 		if refusal := a.selectMandate(ctx, r, mandate, timeMs); refusal != nil {

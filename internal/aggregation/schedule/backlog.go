@@ -31,6 +31,8 @@ type backlogControl struct {
 	// rate is 0 while it is unknown. It outlasts a busy period with wasSaturated, because a small cohort arrives within minDeliveryTime.
 	rate         float64
 	wasSaturated bool
+	// hadBacklog is set once the busy period has had minPendingCount downloads. Only such a period can show that the link suffices.
+	hadBacklog bool
 	// remainingTime is that until the last close of an admitted download's round.
 	remainingTime time.Duration
 	// limit has no Saturated time, so it reduces no appointments: a refusal costs little beside such a download.
@@ -44,18 +46,25 @@ func (b *backlogControl) addSample(load DownloadLoad, interval time.Duration) {
 	if !wasBusy && load.PendingCount == 0 {
 		return
 	}
-	b.busyTime += interval
+	b.busyTime, b.hadBacklog = b.busyTime+interval, b.hadBacklog || load.PendingCount >= minPendingCount
 	sampleRate := float64(load.DeliveredBytes) / interval.Seconds()
 	b.recentRate += (sampleRate - b.recentRate) / 2
 	b.meanRate += (sampleRate - b.meanRate) * min(interval.Seconds()/min(b.busyTime, maxDeliveryTime).Seconds(), 1)
-	if rate := max(b.recentRate, b.meanRate); b.busyTime >= minDeliveryTime && load.PendingCount >= minPendingCount || b.rate > 0 && rate > b.rate {
-		b.rate = rate
+	switch {
+	case b.busyTime < minDeliveryTime || load.PendingCount < minPendingCount:
+		if b.rate > 0 && (load.PendingCount == 0 || b.busyTime >= minDeliveryTime) {
+			b.rate = max(b.rate, b.meanRate)
+		}
+	case b.wasSaturated:
+		b.rate = b.meanRate // recentRate varies with the share of the other aggregators on the link.
+	default:
+		b.rate = max(b.recentRate, b.meanRate)
 	}
 	if b.checkDelivery(b.remainingTime); load.PendingCount == 0 {
-		if !b.wasSaturated {
+		if b.hadBacklog && !b.wasSaturated {
 			b.rate = 0
 		}
-		b.busyTime, b.wasSaturated = 0, false
+		b.busyTime, b.hadBacklog, b.wasSaturated = 0, false, false
 	}
 }
 

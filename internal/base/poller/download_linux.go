@@ -32,8 +32,9 @@ func (m *meter) measureDownloadsLocked() (load DownloadLoad) {
 		}
 		offset := min(max(info.Bytes_acked, d.offset), d.endOffset)
 		load.DeliveredBytes += int64(offset - d.offset)
-		// Without a segment in flight, the download waits for its client and not for the network.
-		if d.offset = offset; offset < d.endOffset && info.Unacked > 0 && info.Last_ack_recv < maxSilenceMs {
+		// A segment that this host's own queue drops is not in Unacked.
+		waitsForClient := info.Unacked == 0 && info.Snd_wnd < info.Snd_mss || info.Last_ack_recv >= maxSilenceMs
+		if d.offset = offset; offset < d.endOffset && !waitsForClient {
 			load.PendingCount++
 			load.PendingBytes += int64(d.endOffset - offset)
 		}
