@@ -144,3 +144,15 @@ Each of 34 conditions of the changed code was removed in turn. An existing test 
 | A public read drops its response while it waits for memory | `TestPublicReadHoldsNoResponseWhileItWaitsForMemory` |
 
 No test of their packages covers the last two: an early check-in advances an appointment only within the bound, and a large upload's receive window grows only while half of the budget is free.
+
+## Restored checks
+
+These are by the author of the fixes, a model.
+
+| Weakened test | Now |
+| --- | --- |
+| Released devices after an upgrade, `21a836a` | All eight share one limit of 15 s, in publication time. [One of eight runs missed it](bugs/rolling-upgrade-under-load.md). |
+| The simulation's proofs, `60a3397` | It runs [with and without them](bugs/devices-without-proofs-leave-rounds-short.md). Its retry jitter now follows the seed, which hides [a rare short round](bugs/short-cohorts-in-random-workloads.md). |
+| `TestRelayedWriteWaitsForAKnownLeader`, `30b0841` | It calls `relayWrite` again. |
+| `TestTimeoutWithinARequestIsRetryable` | The server's timeout stays 5 s, because it also applies to the test's handshakes. The refusal must now come after one to six timeouts. Before, it could take 60 s. |
+| `runForReport` in `test/acceptance` | The exit status must agree with the report, and only time limits and the fractions of rounds and updates may be missed. The fault workload must include half of its updates, and included over 91% in 14 runs. `cohorts.json` has too few rounds for that check, and missed it in 2 of 20. |

@@ -55,6 +55,8 @@ Seed 63 then had no violation in three runs, all before `0596f23`. Its polling d
 
 ## Limits
 
+Later fixes [capped the lead after an outage](bugs/polling-lead-after-outages.md), ended [the stall under constant outages](bugs/outage-in-every-round-stops-study.md), and [no longer require the proof](bugs/devices-without-proofs-leave-rounds-short.md).
+
 - The lead exceeded 2 in 2 of 10,000 simulated rounds, with at most 2.2. One honest device that outages keep from several appointments falls further behind, and is owed those turns.
 - An aggregator knows of its restart, a pause, a stale view and an unreachable coordinator. A network failure between it and all devices still looks like absence.
 - A strict bound and full cohorts exclude each other when the rotation suddenly gets faster, because a sleeping device cannot be invited. Rounds that become four times shorter are an example. The cohort then wins, and the sleepers catch up.
