@@ -171,3 +171,35 @@ func TestUnreadableMembersFileIsReplacedOnlyBesideAMajority(t *testing.T) {
 	c.startServer(s)
 	c.waitUntilVotersAreStored(s)
 }
+
+func TestDataWithUnstartedLearnersWaitsForKnownVoters(t *testing.T) {
+	c := newTestCluster(t, 1, nil)
+	first := c.servers[0]
+	for range 2 {
+		added := c.addServer(c.nodes.AddNode(t, pki.RoleLedger))
+		require.NoError(t, first.AddMember(c.ctx, added.node.Name, added.node.Address, nil))
+	}
+	c.enrollPatients(first, 1)
+	c.stopServer(first)
+	originalPath := c.moveData(first)
+	c.startServer(first)
+	require.Eventually(t, first.IsServing, testTimeout, 5*time.Millisecond, "the learners have never voted")
+	for _, s := range c.servers[1:] {
+		c.startServer(s)
+	}
+	c.waitUntilHealthy()
+	c.waitUntilVotersAreStored(first)
+	c.enrollPatients(first, 1)
+	for _, s := range c.servers {
+		c.stopServer(s)
+	}
+	require.NoError(t, os.RemoveAll(first.config.Directory))
+	require.NoError(t, os.Rename(originalPath, first.config.Directory))
+	c.startServer(first)
+	c.requireWaiting(first, "the addition of ledger-1")
+	for _, s := range c.servers[1:] {
+		c.startServer(s)
+	}
+	c.waitUntilHealthy()
+	c.checkHistory(c.servers...)
+}

@@ -173,6 +173,7 @@ func Start(config Config) (*Replica, error) {
 		Address:            config.Address,
 		Seeds:              config.Seeds,
 		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames, known.AdmittedNames),
+		KnownVoterNames:    known.VoterNames,
 		AdmittedNames:      known.AdmittedNames,
 		KnownAppliedIndex:  known.AppliedIndex,
 		LacksKnownMembers:  config.KnownMembersPath != "" && known.FormatVersion == 0,

@@ -118,9 +118,13 @@ func (c *Core) evaluateColdStart() coldStart {
 }
 
 // findAbsentKnownMember returns a name of KnownMemberNames that is neither in the membership nor reachable, or "".
+// A name of KnownVoterNames counts as in the membership only once it has started there: until then, getQuorumStatus ignores it.
 func (c *Core) findAbsentKnownMember() string {
 	for _, name := range c.config.KnownMemberNames {
-		if c.latestMembership.findByName(name) == nil && c.getFreshStatus(c.findPeer(name)) == nil {
+		member := c.latestMembership.findByName(name)
+		isUnstartedLearner := !member.GetVoter() && member.GetIncarnation() == 0
+		isOutdated := member == nil || isUnstartedLearner && slices.Contains(c.config.KnownVoterNames, name)
+		if isOutdated && c.getFreshStatus(c.findPeer(name)) == nil {
 			return name
 		}
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Seeds []*v1.Member
 	// KnownMemberNames come from outside the data directory, whose membership may be that of an older copy.
 	KnownMemberNames []string
+	// KnownVoterNames are those of them that have voted.
+	KnownVoterNames []string
 	// AdmittedNames, from the same source, are replicas that have become members.
 	AdmittedNames []string
 	// KnownAppliedIndex, from the same source, is an index that this replica has applied.
