@@ -141,6 +141,7 @@ func TestRowOfTotalsIsRefusedAndAValueIsNot(t *testing.T) {
 		"Vu,101\nSum,102\n":                                             false,
 		"Mon,80\nTotal (1 day),80\nTue,1\n":                             true,
 		"Total,250\nPartial,100\nPartial,200\nTotal,300\nPartial,150\n": false,
+		"May,400\nMay,500\nTotal,900\nJune,500\nTotal,500\n":            true,
 		"Vu,Lan\nSum,Mei\n":                                             false,
 	} {
 		for _, indent := range []string{"", ","} {
@@ -158,6 +159,11 @@ func TestEligibilityIsNotReadBelowAnotherHeader(t *testing.T) {
 		_, err := HasEligibleRow(path, terms)
 		require.ErrorContains(t, err, "line 3: row is another header", header)
 	}
+}
+
+func TestRowOfCategoriesMayHaveColumnNamesAsValues(t *testing.T) {
+	_, err := readCells(t, "age,diabetes,stroke,mother,father\nold,yes,no,diabetes,stroke\n")
+	require.NoError(t, err)
 }
 
 // parseNumbers returns the first column of rows, whose two cells are separated by a vertical bar.

@@ -88,7 +88,7 @@ func (t *Table) hasRowBefore(line int, sharedNames, expected nameSet) bool {
 
 var errOtherHeader = errors.New("row is another header: give concatenated files the same columns in the same order")
 
-// isReorderedHeader reports whether row has several of the header's names, not all in their own columns,
+// isReorderedHeader reports whether row consists mostly of the header's names, not all in their own columns,
 // and no other number or missing value. A data row may have a column's name as its value, such as "stroke".
 func (t *Table) isReorderedHeader(row Row, names nameSet) bool {
 	hasMovedName := false
@@ -99,5 +99,5 @@ func (t *Table) isReorderedHeader(row Row, names nameSet) bool {
 			return false
 		}
 	}
-	return hasMovedName && names.countMatches(row.cells) > 1
+	return hasMovedName && names.countMatches(row.cells) > max(1, countCells(row.cells)/2)
 }

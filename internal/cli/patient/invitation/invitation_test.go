@@ -116,3 +116,12 @@ func TestRepeatedHeaderIsNoPatient(t *testing.T) {
 	_, err = ReadList(writeFile(t, "mrn,name\n1,An\nname,mrn\nLan,2\n"), "mrn")
 	require.ErrorContains(t, err, "line 3: row is another header")
 }
+
+func TestSecondHeaderWithTheIdentifierInAnotherColumnIsRefused(t *testing.T) {
+	for _, header := range []string{"mobile,mrn", "phone1,MRN"} {
+		_, err := ReadList(writeFile(t, "mrn,phone\n101,0901\n"+header+"\n0903,103\n"), "mrn")
+		require.ErrorContains(t, err, "line 3: row is another header", header)
+	}
+	_, err := ReadList(writeFile(t, "email,contact\nlan@example.org,email\n"), "email")
+	require.NoError(t, err)
+}

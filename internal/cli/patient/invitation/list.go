@@ -71,7 +71,8 @@ func ReadList(path, keyColumn string) (*List, error) {
 			return err
 		}
 		key, _ := source.ReadCell(keyIndexes[0]) // parseRow has validated it.
-		if slices.ContainsFunc(table.Names, func(name string) bool { return name != "" && strings.EqualFold(name, key) }) {
+		if slices.ContainsFunc(table.Names, func(name string) bool { return name != "" && strings.EqualFold(name, key) }) ||
+			hasMovedKeyName(parsed.cells, keyColumn) {
 			return errors.New("row is another header: give concatenated lists the same columns in the same order")
 		}
 		if err := identifiers.addIdentifier(key, source.Line); err != nil {
@@ -83,6 +84,14 @@ func ReadList(path, keyColumn string) (*List, error) {
 		list.rows, lineByPatient[parsed.patient] = append(list.rows, parsed), source.Line
 		return nil
 	})
+}
+
+// hasMovedKeyName reports whether a row has the name keyColumn, and neither a number nor an email address.
+func hasMovedKeyName(rowCells []string, keyColumn string) bool {
+	return slices.ContainsFunc(rowCells, func(cell string) bool { return strings.EqualFold(cell, keyColumn) }) &&
+		!slices.ContainsFunc(rowCells, func(cell string) bool {
+			return cells.IsNumber(cell) || phonePattern.MatchString(cell) || strings.Contains(cell, "@")
+		})
 }
 
 // parseRow draws a patient ID unless the cell at patientIndex, which may be -1, has one.
