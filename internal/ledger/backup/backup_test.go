@@ -275,3 +275,24 @@ func TestSurvivorThatEndsInAGapNarrowsIt(t *testing.T) {
 		require.Equal(t, []string{"abe", "abcde"}[index/2], readActors(t, directory))
 	}
 }
+
+func TestSurvivorNarrowsAGapBeforeAdjacentSnapshots(t *testing.T) {
+	directory, origin := t.TempDir(), new(memorySource)
+	for _, actor := range "abcdefg" {
+		origin.addCommand(&fedfencev1.Command{Actor: string(actor)})
+	}
+	manifest := new(memorySource).updateBackup(t, directory, nodetest.NewCluster(t, 1, 1).Description)
+	require.NoError(t, os.Mkdir(getSnapshotPath(directory, ""), directoryMode))
+	indexHash, err := writeSnapshotFile(directory, []byte("{}"))
+	require.NoError(t, err)
+	for _, record := range origin.records[4:] {
+		manifest.Snapshot = &Snapshot{Position: record.GetPosition(), IndexHash: indexHash, Previous: manifest.Snapshot}
+		require.NoError(t, manifest.writeSegment(directory, Segment{FirstPosition: record.GetPosition(), FollowsGap: true}, func(write func(*fedfencev1.Record) error) error { return write(record) }))
+	}
+	// The last four survivors add nothing, and must leave the record of each snapshot intact.
+	for index, position := range []uint64{2, 1, 4, 4, 5, 6, 3} {
+		require.NoError(t, manifest.addCommittedRecords(t.Context(), directory, &memorySource{records: origin.records[:position]}, position, func(*fedfencev1.Record) {}))
+		require.NoError(t, manifest.writeManifest(directory))
+		require.Equal(t, []string{"abefg", "abcdefg"}[min(index/2, 1)], readActors(t, directory))
+	}
+}

@@ -104,18 +104,23 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 
 // addCommittedRecords is addRecords for an origin that may be behind the backup. One that ends in a gap narrows it.
 func (m *Manifest) addCommittedRecords(ctx context.Context, directory string, origin source, committedPosition uint64, observe func(*fedfencev1.Record)) error {
-	if committedPosition < m.Snapshot.getPosition() {
-		prefix, err := m.readPrefix(directory)
-		if err != nil {
-			return err
-		}
-		if later := m.Segments[len(prefix.Segments):]; prefix.Position+1 < m.Snapshot.Position {
-			err = prefix.addCommittedRecords(ctx, directory, origin, committedPosition, observe)
-			m.Segments, m.Snapshot.Previous = slices.Concat(prefix.Segments, later), prefix.Snapshot
-			return err
-		}
+	sharedPosition := min(m.Position, committedPosition)
+	shared, err := m.readRecord(directory, sharedPosition)
+	if err != nil {
+		return err
 	}
-	return m.addRecords(ctx, directory, origin, min(m.Position, committedPosition), observe)
+	if shared.GetPosition() == sharedPosition || m.Snapshot == nil {
+		return m.addRecords(ctx, directory, origin, sharedPosition, observe)
+	}
+	// Only the prefix that ends at this gap may grow: the next file name of any other may belong to a later segment.
+	prefix, err := m.readPrefix(directory)
+	if err != nil {
+		return err
+	}
+	later := m.Segments[len(prefix.Segments):]
+	err = prefix.addCommittedRecords(ctx, directory, origin, committedPosition, observe)
+	m.Segments, m.Snapshot.Previous = slices.Concat(prefix.Segments, later), prefix.Snapshot
+	return err
 }
 
 // openReplicaCopy also returns the entries beyond the stored commit index, which it has not applied.
