@@ -1,5 +1,6 @@
 """Pending revocations beside other calls, held locks and damaged files."""
 
+import threading
 from datetime import timedelta
 from pathlib import Path
 
@@ -22,12 +23,17 @@ def revoke_offline(patient, study):
 
 
 def fail_next_attempt(monkeypatch, run_before_retry):
+    """Return an event that follows `run_before_retry`. A replaced write can return while its attempt still runs."""
+    finished = threading.Event()
+
     def fail_attempt(*_):
         monkeypatch.undo()
         run_before_retry()
+        finished.set()
         raise ConnectionResetError
 
     monkeypatch.setattr(Connection, "post_request", fail_attempt)
+    return finished
 
 
 @pytest.fixture
@@ -85,10 +91,12 @@ def test_device_revocation_ends_on_a_full_disk(cluster, linked, monkeypatch):
 def test_retry_of_a_replaced_revocation_ends_no_later_grant(cluster, study, patient, monkeypatch):
     patient.grant_consent(study)
     retrying, receipts = Patient(cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS), patient.path), []
-    fail_next_attempt(
+    finished = fail_next_attempt(
         monkeypatch, lambda: receipts.extend([patient.revoke_all_consent(), patient.grant_consent(study)])
     )
-    assert retrying.revoke_consent(study) == receipts[0]
+    receipt = retrying.revoke_consent(study)
+    assert finished.wait(TIMEOUT_SECONDS)
+    assert receipt == receipts[0]
     assert list_states(patient) == ["revoked", "active"]
 
 
@@ -97,8 +105,10 @@ def test_retry_of_a_replaced_device_revocation_ends_no_later_grant(cluster, stud
         (receipt,) = LinkedPatient(cluster.build_client(), linked.path).revoke_mandates()
         patient.grant_consent(study, device_keys=[linked.device_key.public_key], override_position=receipt.position)
 
-    fail_next_attempt(monkeypatch, replace_and_grant)
-    assert linked.revoke_mandates() == []
+    retrying = LinkedPatient(cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS), linked.path)
+    finished = fail_next_attempt(monkeypatch, replace_and_grant)
+    assert retrying.revoke_mandates() == []
+    assert finished.wait(TIMEOUT_SECONDS)
     assert list_states(patient) == ["revoked", "active"]
 
 
