@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -37,6 +38,17 @@ func TestKeyReplacementsAndClosuresThatARestoreLostAreReapplied(t *testing.T) {
 	cli.requireFailure("key generation", "patient", "audit", cli.getPath("invited"))
 	require.Contains(t, cli.requireSuccess("patient", "audit", cli.getPath("closed")), "The account was closed")
 	require.Regexp(t, "(?s)The account was closed.*epsilon at least 0", cli.requireSuccess("patient", "audit", "--patient", ids["closed-later"]))
+
+	// The restore has cancelled all codes, so the registrar renews them. Only the ID that was not closed gets one.
+	listPath, renewedPath := cli.getPath("invitations.csv"), cli.getPath("renewed.csv")
+	list := "mrn,fedfence_patient_id\n1," + ids["closed-later"] + "\n2," + ids["later"] + "\n"
+	require.NoError(t, os.WriteFile(listPath, []byte(list), 0o600))
+	cli.requireSuccess("patient", "invite-all", listPath, "--id-column", "mrn", "--output", renewedPath)
+	renewed, err := os.ReadFile(renewedPath)
+	require.NoError(t, err)
+	require.Contains(t, string(renewed), ids["closed-later"]+",,")
+	require.Regexp(t, ids["later"]+",[^,]", string(renewed))
+	cli.requireFailure("bad_signature", "patient", "grant", cli.getPath("closed-later"), "1", "--yes")
 
 	cli.requireSuccess("patient", "rotate-key", ids["rotated"], cli.getPath("rotated-3"))
 	require.JSONEq(t, `{"disabled": [], "closed": []}`, cli.requireSuccess("patient", "reapply", logPath, "--json"))
