@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
@@ -83,9 +84,9 @@ func TestRevokedAuditorsBackupCannotDecryptLaterObjects(t *testing.T) {
 	require.EqualValues(t, 1, f.runCommand("backup", "extend", "backup", "object-store.json")["lost_model_count"])
 }
 
-func TestAcceptedLossBlocksNothingWhileAReplicaIsDown(t *testing.T) {
-	f := extractFixture(t, version2Archive)
-	cluster := f.startRestoredCluster(5)
+// startClusterWithAcceptedLosses returns the paths of the lost model and segment, relative to a data directory.
+func (f *fixture) startClusterWithAcceptedLosses(ledgerCount int) (*localcluster.Cluster, []string) {
+	t, cluster := f.t, f.startRestoredCluster(ledgerCount)
 	f.waitForOutput(true, "", "status")
 	// Both are written by the restore, so every replica has them.
 	modelPath := "models/initial/" + filepath.Base(f.listPaths("restored/nodes/ledger-0/data/models/initial/*")[0])
@@ -103,7 +104,30 @@ func TestAcceptedLossBlocksNothingWhileAReplicaIsDown(t *testing.T) {
 		f.waitForMetric(cluster, name, "fedfence_ledger_lost_models", 1)
 	}
 	require.EqualValues(t, 2, f.runCommand("backup", "accept-loss", "--yes")["accepted_count"])
+	return cluster, []string{modelPath, segmentPath}
+}
 
+func TestRepairedHistoryIsProtectedAgainAfterAnAcceptedLoss(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	cluster, paths := f.startClusterWithAcceptedLosses(3)
+	require.EqualValues(t, 2, f.runCommand("backup", "repair", "backup")["repaired_count"])
+	require.NoError(t, cluster.KillNode("ledger-2"))
+	require.NoError(t, errors.Join(cluster.KillNode("ledger-0"), cluster.KillNode("ledger-1")))
+	for _, name := range []string{"ledger-0", "ledger-1"} {
+		for _, path := range paths {
+			require.NoError(t, os.Remove(f.getPath("restored/nodes/"+name+"/data/"+path)))
+		}
+		require.NoError(t, cluster.RestartNode(name))
+	}
+	f.waitForOutput(false, "copying 1 models and 1 segments", "status")
+	output, err := f.newCommand("member", "remove", "ledger-2", "--yes").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "pass --accept-loss")
+}
+
+func TestAcceptedLossBlocksNothingWhileAReplicaIsDown(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	cluster, _ := f.startClusterWithAcceptedLosses(5)
 	require.NoError(t, errors.Join(cluster.KillNode("ledger-4"), cluster.KillNode("ledger-3"), cluster.WipeNode("ledger-3"), cluster.RestartNode("ledger-3")))
 	waitUntilVoter(t, cluster, "ledger-3")
 	f.waitForOutput(true, "It is safe", "member", "safe-to-stop", "ledger-2")

@@ -1574,7 +1574,9 @@ type HistoryLoss struct {
 	SegmentHashes [][]byte               `protobuf:"bytes,1,rep,name=segment_hashes,json=segmentHashes,proto3" json:"segment_hashes,omitempty"`
 	Models        []*LostModel           `protobuf:"bytes,2,rep,name=models,proto3" json:"models,omitempty"`
 	// The first of the 64 models of each lost segment of models. A replica that never had the segment lacks them one by one.
-	ModelBlocks   []*LostModel `protobuf:"bytes,3,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
+	ModelBlocks []*LostModel `protobuf:"bytes,3,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
+	// A replica has an intact copy again, so this record ends the acceptance of the named history.
+	Repaired      bool `protobuf:"varint,4,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,6 +1630,13 @@ func (x *HistoryLoss) GetModelBlocks() []*LostModel {
 		return x.ModelBlocks
 	}
 	return nil
+}
+
+func (x *HistoryLoss) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
 }
 
 // MarkBenchmarkCluster is accepted only as the first record, and cannot be undone.
@@ -2528,11 +2537,12 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x18auditor_revocation_count\x18\x04 \x01(\rR\x16auditorRevocationCount\"@\n" +
 	"\tLostModel\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9f\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbb\x01\n" +
 	"\vHistoryLoss\x12%\n" +
 	"\x0esegment_hashes\x18\x01 \x03(\fR\rsegmentHashes\x12.\n" +
 	"\x06models\x18\x02 \x03(\v2\x16.fedfence.v1.LostModelR\x06models\x129\n" +
-	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\"\x16\n" +
+	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\x12\x1a\n" +
+	"\brepaired\x18\x04 \x01(\bR\brepaired\"\x16\n" +
 	"\x14MarkBenchmarkCluster\"\xe4\r\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +

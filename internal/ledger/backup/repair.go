@@ -29,7 +29,7 @@ type repairer struct {
 }
 
 // RepairCluster gives the members of a running cluster the history that they
-// report as lost, from the backup in directory. It commits no record.
+// report as lost, from the backup in directory.
 func RepairCluster(ctx context.Context, directory string, operator *client.Client, startStage StartStage) (counts RepairCounts, err error) {
 	r := &repairer{directory: directory}
 	if r.Manifest, err = LoadManifest(directory); err != nil {

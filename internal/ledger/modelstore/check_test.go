@@ -160,5 +160,8 @@ func TestAcceptedLossNeedsTheAnswersOfHalfOfThePeers(t *testing.T) {
 		}
 		require.Equal(t, test.expected, f.RepairHeadModels(t.Context()) == nil, test)
 		require.Equal(t, test.expected, f.IsLost(studyID, 0), test)
+		test.isAccepted = false // A later record reports a copy.
+		require.False(t, f.IsLost(studyID, 0))
+		require.Empty(t, f.ListLostModels())
 	}
 }

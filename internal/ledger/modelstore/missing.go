@@ -19,6 +19,7 @@ func (s *Store) setMissing(model committedModel, isMissing bool) {
 	s.updateProgress(model.version.GetStudyId(), func(p *studyProgress) {
 		if p.MissingVersions = p.MissingVersions.setVersion(model.version.GetNumber(), isMissing); !isMissing {
 			p.LostVersions = p.LostVersions.setVersion(model.version.GetNumber(), false)
+			p.AcceptedVersions = p.AcceptedVersions.setVersion(model.version.GetNumber(), false)
 		}
 	})
 }
@@ -35,7 +36,16 @@ func (s *Store) setLost(model committedModel) {
 
 // IsLost reports whether ListLostModels has a version.
 func (s *Store) IsLost(studyID uint32, version uint64) bool {
-	return s.getProgress(studyID).LostVersions.hasVersion(version)
+	return s.isLostIn(s.getProgress(studyID), studyID, version)
+}
+
+// isLostIn ignores the answers from the time of an acceptance that has ended, because a peer has had a copy since.
+func (s *Store) isLostIn(cursor studyProgress, studyID uint32, version uint64) bool {
+	return cursor.LostVersions.hasVersion(version) && (!cursor.AcceptedVersions.hasVersion(version) || s.isLossAccepted(studyID, version))
+}
+
+func (s *Store) isLossAccepted(studyID uint32, version uint64) bool {
+	return s.config.IsLossAccepted != nil && s.config.IsLossAccepted(studyID, version)
 }
 
 // ListLostModels returns the models that no source had at the last attempt that all answered.
@@ -71,7 +81,7 @@ func (s *Store) DescribeMissingModels(studies []*fedfencev1.Study) (missingCount
 			if number < next {
 				missingCount++
 			}
-			if number < end && cursor.LostVersions.hasVersion(number) {
+			if number < end && s.isLostIn(cursor, study.GetId(), number) {
 				lost = append(lost, &fedfencev1.LostModel{StudyId: study.GetId(), Version: number})
 			}
 		}

@@ -40,6 +40,8 @@ type studyProgress struct {
 	// MissingVersions were found without a copy, and LostVersions are those of them that no source had.
 	MissingVersions versionSet `json:"missing_versions,omitempty"`
 	LostVersions    versionSet `json:"lost_versions,omitempty"`
+	// AcceptedVersions had an accepted loss when the peers last answered that they lack them.
+	AcceptedVersions versionSet `json:"accepted_versions,omitempty"`
 	// RetriedUploads are versions before UploadedVersion that need another upload.
 	RetriedUploads versionSet `json:"retried_uploads,omitempty"`
 }

@@ -94,9 +94,13 @@ func (s *Store) fetchFromPeers(ctx context.Context, model committedModel) ([]byt
 			break
 		}
 	}
-	if ctx.Err() == nil && segment.ConfirmsAcceptedLoss(len(peers), unansweredCount) &&
-		s.config.IsLossAccepted != nil && s.config.IsLossAccepted(model.version.GetStudyId(), model.version.GetNumber()) {
+	studyID, number := model.version.GetStudyId(), model.version.GetNumber()
+	isAccepted := s.isLossAccepted(studyID, number)
+	if ctx.Err() == nil && segment.ConfirmsAcceptedLoss(len(peers), unansweredCount) && isAccepted {
 		cause = ErrMissing
+	}
+	if errors.Is(cause, ErrMissing) {
+		s.updateProgress(studyID, func(p *studyProgress) { p.AcceptedVersions = p.AcceptedVersions.setVersion(number, isAccepted) })
 	}
 	return nil, fmt.Errorf("fetch model of %v from %d peers: %w", model, len(peers), cause)
 }

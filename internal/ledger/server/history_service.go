@@ -87,12 +87,17 @@ func (s historyService) RepairHistory(ctx context.Context, request *fedfencev1.R
 		err := s.models.StoreCommittedModel(model.GetStudyId(), model.GetVersion(), request.GetData())
 		if errors.Is(err, modelstore.ErrNotCommitted) || errors.Is(err, modelstore.ErrWrongModel) {
 			return nil, rejectRequest(reasonNotFound, "study %d has no version %d with model hash %x", model.GetStudyId(), model.GetVersion(), hash)
+		} else if err != nil {
+			return nil, err
 		}
-		return &fedfencev1.RepairHistoryResponse{}, err
+		return &fedfencev1.RepairHistoryResponse{}, s.recordModelRepair(ctx, model.GetStudyId(), model.GetVersion())
 	}
 	for _, reference := range s.listSegments() {
 		if reference.Hash == hash {
-			return &fedfencev1.RepairHistoryResponse{}, s.segments.StoreSegment(reference, request.GetData())
+			if err := s.segments.StoreSegment(reference, request.GetData()); err != nil {
+				return nil, err
+			}
+			return &fedfencev1.RepairHistoryResponse{}, s.recordSegmentRepair(ctx, reference)
 		}
 	}
 	return nil, rejectRequest(reasonNotFound, "ledger has no segment with hash %x", hash)

@@ -41,21 +41,57 @@ func addHistoryItems(items map[HistoryItem]bool, loss *fedfencev1.HistoryLoss) m
 	if items == nil {
 		items = make(map[HistoryItem]bool)
 	}
+	updateItem := func(item HistoryItem) {
+		if loss.Repaired {
+			deleteHistoryItem(items, item)
+		} else {
+			items[item] = true
+		}
+	}
 	for _, hash := range loss.SegmentHashes {
 		var item HistoryItem
 		copy(item.Hash[:], hash)
-		items[item] = true
+		updateItem(item)
 	}
 	for index, model := range slices.Concat(loss.Models, loss.ModelBlocks) {
-		items[HistoryItem{StudyID: model.GetStudyId(), Version: model.GetVersion(), IsBlock: index >= len(loss.Models)}] = true
+		updateItem(HistoryItem{StudyID: model.GetStudyId(), Version: model.GetVersion(), IsBlock: index >= len(loss.Models)})
 	}
 	return items
 }
 
+// ListModels returns one item for each model that i names by its version.
+func (i HistoryItem) ListModels() (models []HistoryItem) {
+	if i.IsBlock {
+		for offset := range uint64(auditindex.BlockSize) {
+			models = append(models, HistoryItem{StudyID: i.StudyID, Version: i.Version + offset})
+		}
+	} else if i.StudyID != 0 {
+		models = append(models, i)
+	}
+	return models
+}
+
+// getBlockItem requires a version above 0.
+func getBlockItem(studyID uint32, version uint64) HistoryItem {
+	return HistoryItem{StudyID: studyID, Version: version - (version-1)%auditindex.BlockSize, IsBlock: true}
+}
+
+// deleteHistoryItem keeps the other models of a block that has the model of item.
+func deleteHistoryItem(items map[HistoryItem]bool, item HistoryItem) {
+	if block := getBlockItem(item.StudyID, item.Version); item.Version > 0 && items[block] {
+		delete(items, block)
+		for _, model := range block.ListModels() {
+			items[model] = true
+		}
+	}
+	for _, deleted := range append(item.ListModels(), item) {
+		delete(items, deleted)
+	}
+}
+
 // IsModelLossAccepted reports whether a HistoryLoss names the model or its block. Version 0 is in no block.
 func (s State) IsModelLossAccepted(studyID uint32, version uint64) bool {
-	return s.AcceptedLosses[HistoryItem{StudyID: studyID, Version: version}] ||
-		version > 0 && s.AcceptedLosses[HistoryItem{StudyID: studyID, Version: version - (version-1)%auditindex.BlockSize, IsBlock: true}]
+	return s.AcceptedLosses[HistoryItem{StudyID: studyID, Version: version}] || version > 0 && s.AcceptedLosses[getBlockItem(studyID, version)]
 }
 
 func (t *transaction) acceptHistoryLoss(loss *fedfencev1.HistoryLoss) {

@@ -28,3 +28,34 @@ func TestAcceptedLossCoversOnlyItsItemsAndOutlastsARestart(t *testing.T) {
 		require.False(t, s.ledger.GetState().IsModelLossAccepted(2, version))
 	}
 }
+
+func TestRepairEndsTheAcceptanceOfOnlyItsItems(t *testing.T) {
+	s := newScript(t)
+	listModels := func(versions ...uint64) (models []*fedfencev1.LostModel) {
+		for _, version := range versions {
+			models = append(models, &fedfencev1.LostModel{StudyId: 1, Version: version})
+		}
+		return models
+	}
+	repaired, lost := HistoryItem{Hash: [32]byte{1}}, HistoryItem{Hash: [32]byte{2}}
+	for _, loss := range []*fedfencev1.HistoryLoss{
+		{SegmentHashes: [][]byte{repaired.Hash[:], lost.Hash[:]}, Models: listModels(0, 70), ModelBlocks: listModels(1, 65)},
+		{SegmentHashes: [][]byte{repaired.Hash[:]}, Models: listModels(0, 1, 3), ModelBlocks: listModels(65), Repaired: true},
+		{Models: listModels(3)},
+	} {
+		require.Nil(t, s.applyUnmodeled(operation{command: &fedfencev1.Command{
+			RequestId: new(protocol.NewID())[:], Actor: "operator", Kind: &fedfencev1.Command_AcceptHistoryLoss{AcceptHistoryLoss: loss},
+		}})[0].Rejection)
+	}
+	for range 2 {
+		state := s.ledger.GetState()
+		require.False(t, state.AcceptedLosses[repaired])
+		require.True(t, state.AcceptedLosses[lost])
+		for version := range uint64(130) {
+			require.Equal(t, version >= 2 && version <= 64, state.IsModelLossAccepted(1, version), version)
+		}
+		_, err := s.ledger.FlushEntries(t.Context())
+		require.NoError(t, err)
+		s.restartLedger()
+	}
+}

@@ -84,7 +84,7 @@ type State struct {
 	NodeTrust *fedfencev1.NodeTrust
 	// ArchiveKeys encrypt the object store, oldest first. They must not be modified.
 	ArchiveKeys []*fedfencev1.ArchiveKey
-	// AcceptedLosses has each item that a HistoryLoss names. It must not be modified.
+	// AcceptedLosses has each item that a HistoryLoss names, until its repair. It must not be modified.
 	AcceptedLosses map[HistoryItem]bool
 }
 

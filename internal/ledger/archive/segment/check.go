@@ -31,13 +31,18 @@ func (r *Replicator) RetryLostSegments(ctx context.Context, references []Referen
 // HasPeerSegments reports whether each of references has its copy, except those that every peer has reported as absent.
 func (r *Replicator) HasPeerSegments(references []Reference) bool {
 	return !slices.ContainsFunc(references, func(reference Reference) bool {
-		_, isAbsent := r.absentAtPeers.Load(reference.Hash)
-		return !isAbsent && r.isMissing(reference)
+		return !r.isAbsentAtPeers(reference.Hash) && r.isMissing(reference)
 	})
 }
 
+// isAbsentAtPeers ignores the answers from the time of an acceptance that has ended, because a peer has had a copy since.
+func (r *Replicator) isAbsentAtPeers(hash Hash) bool {
+	wasAccepted, found := r.absentAtPeers.Load(hash)
+	return found && (wasAccepted == false || r.IsLossAccepted(hash))
+}
+
 // ConfirmsAcceptedLoss reports whether enough peers have answered that they lack history whose loss was accepted. Every member
-// lacked it then, so those that are down need not answer again. Half must, because a later repair may have given it to all.
+// lacked it then, so those that are down need not answer again. Half must, because the record of a later repair may not be applied yet.
 func ConfirmsAcceptedLoss(peerCount, unansweredCount int) bool {
 	return 2*unansweredCount <= peerCount
 }

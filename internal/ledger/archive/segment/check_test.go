@@ -56,5 +56,8 @@ func TestAcceptedLossNeedsTheAnswersOfHalfOfThePeers(t *testing.T) {
 		require.Error(t, r.RepairSegment(t.Context(), testReference))
 		require.Equal(t, test.expected, r.IsLost(testReference), test)
 		require.Equal(t, test.expected, r.HasPeerSegments(testReferences), test)
+		test.isAccepted = false // A later record reports a copy.
+		require.False(t, r.IsLost(testReference))
+		require.False(t, r.HasPeerSegments(testReferences))
 	}
 }

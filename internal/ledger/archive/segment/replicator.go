@@ -54,7 +54,7 @@ type Replicator struct {
 	repairCount     atomic.Uint64
 	// lost has the Hash of each segment whose last repair ended with ErrLost.
 	lost sync.Map
-	// absentAtPeers is lost without regard to the object store.
+	// absentAtPeers is lost without regard to the object store. Each value is whether the loss was accepted at the time.
 	absentAtPeers sync.Map
 
 	// objects may be nil.
@@ -84,7 +84,7 @@ func (r *Replicator) isMissing(reference Reference) bool {
 // IsLost reports whether a segment is missing, and no source had it at the last attempt that all answered.
 func (r *Replicator) IsLost(reference Reference) bool {
 	_, found := r.lost.Load(reference.Hash)
-	return found && r.isMissing(reference)
+	return found && r.isAbsentAtPeers(reference.Hash) && r.isMissing(reference)
 }
 
 // ListMissing returns those of references that need a local copy and have none.
@@ -204,11 +204,12 @@ func (r *Replicator) fetchFromPeers(ctx context.Context, reference Reference) ([
 			unanswered = append(unanswered, err)
 		}
 	}
-	isConfirmed := ctx.Err() == nil && ConfirmsAcceptedLoss(len(sources), len(unanswered)) && r.IsLossAccepted != nil && r.IsLossAccepted(reference.Hash)
+	isAccepted := r.IsLossAccepted != nil && r.IsLossAccepted(reference.Hash)
+	isConfirmed := ctx.Err() == nil && ConfirmsAcceptedLoss(len(sources), len(unanswered)) && isAccepted
 	if len(unanswered) > 0 && !isConfirmed {
 		return nil, errors.Join(unanswered...)
 	}
-	r.absentAtPeers.Store(reference.Hash, true)
+	r.absentAtPeers.Store(reference.Hash, isAccepted)
 	return nil, fs.ErrNotExist
 }
 
