@@ -28,6 +28,8 @@ const (
 	aggregatorPingInterval = 1500 * time.Millisecond
 	// idleTimeout ends the pings of a connection that carries no requests.
 	idleTimeout = 90 * time.Second
+	// maxQueuedBytes bounds both a frame of a timed request's body and a socket's unsent bytes. Pings and other calls wait behind those.
+	maxQueuedBytes = 32 << 10
 )
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
@@ -131,6 +133,7 @@ func (c *Config) NewPeerClient(role pki.Role) *http.Client {
 			if err != nil {
 				return nil, err
 			}
+			_ = netconn.LimitUnsentBytes(netconn.FindDescriptor(connection), maxQueuedBytes) // Without it a larger default applies.
 			return connection, nil
 		},
 		Protocols:          protocols,

@@ -29,7 +29,7 @@ func (c ProgressClient) Do(request *http.Request) (*http.Response, error) {
 	recordProgress, isTimed := request.Context().Value(progressKey{}).(func())
 	if isTimed && request.Body != nil && request.Body != http.NoBody {
 		request = request.WithContext(request.Context())
-		request.Body = progressBody{request.Body, recordProgress}
+		request.Body = progressBody{chunkedBody{request.Body}, recordProgress}
 	}
 	response, err := c.Client.Do(request)
 	if isTimed && err == nil {
@@ -49,4 +49,11 @@ func (b progressBody) Read(buffer []byte) (int, error) {
 		b.recordProgress()
 	}
 	return count, err
+}
+
+// chunkedBody limits each read, which HTTP/2 sends as one frame, to maxQueuedBytes.
+type chunkedBody struct{ io.ReadCloser }
+
+func (b chunkedBody) Read(buffer []byte) (int, error) {
+	return b.ReadCloser.Read(buffer[:min(len(buffer), maxQueuedBytes)])
 }

@@ -58,3 +58,30 @@ func TestProgressTimeoutEndsAStalledTransferButNotASlowOne(t *testing.T) {
 		require.ErrorIs(t, transferBody(3*time.Second), context.DeadlineExceeded)
 	})
 }
+
+// framingTransport sends a request's body at 100 kB/s, in frames of the largest size that net/http uses.
+type framingTransport struct{}
+
+func (framingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for frame := make([]byte, 512<<10); ; {
+		count, err := request.Body.Read(frame)
+		if errors.Is(err, io.EOF) {
+			return &http.Response{Body: http.NoBody}, nil
+		}
+		if err := errors.Join(err, timeutil.Sleep(request.Context(), time.Duration(count)*10*time.Microsecond)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func TestLargeFramesDoNotHideTheProgressOfARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := WithProgressTimeout(t.Context(), pingTimeout)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://127.0.0.1", bytes.NewReader(make([]byte, 1<<20)))
+		require.NoError(t, err)
+		response, err := ProgressClient{&http.Client{Transport: framingTransport{}}}.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	})
+}

@@ -69,3 +69,16 @@ func TestSlowPeerIsRetriedWithBackoff(t *testing.T) {
 	e.getSumFailureDelay = nil
 	e.waitUntil("the backoff ends", func() bool { return len(e.findProcess(coordinatorName).coordinator.NewPresence().GetSlowPeers()) == 0 })
 }
+
+func TestCoordinatorThatStagesPastTheDeadlineGivesUpTheStudy(t *testing.T) {
+	e := newRunningExchange(t, options{patientCount: 30})
+	coordinatorName, _ := e.getCoordinatorAndPeer()
+	e.onStep = func(p *process, _ uint32, s step) time.Duration {
+		if p.name == coordinatorName && s == stepStageModel {
+			return 50 * time.Second
+		}
+		return 0
+	}
+	e.waitUntil("the study moves", func() bool { return e.getStudy(1).GetCoordinator() != coordinatorName })
+	e.requireUnaffectedRounds()
+}

@@ -75,11 +75,16 @@ type Coordinator struct {
 	declineEndTimes map[uint32]time.Time
 	reachability    reachability
 	sumFailures     map[sumSource]sumFailure
+	// stagingDeadlines has, by study, the time from which a staging in progress declines the study.
+	stagingDeadlines map[uint32]time.Time
 }
 
 // New returns a coordinator that holds no epoch yet.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time), sumFailures: make(map[sumSource]sumFailure)}
+	return &Coordinator{
+		config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time),
+		sumFailures: make(map[sumSource]sumFailure), stagingDeadlines: make(map[uint32]time.Time),
+	}
 }
 
 // Driver makes the decisions for one study. It is not safe for concurrent use.
@@ -94,6 +99,8 @@ type Driver struct {
 	failedAt time.Time
 	// localFailureTime is the start of the first step in a series that ended with a localError.
 	localFailureTime time.Time
+	// lateStagingCount counts the consecutive stagings that exceeded their deadlines.
+	lateStagingCount int
 	// acquiredRound is the next round's number at the last acquisition.
 	acquiredRound uint64
 	isIdle        bool

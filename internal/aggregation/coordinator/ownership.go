@@ -145,6 +145,11 @@ func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
+	for studyID, deadline := range c.stagingDeadlines {
+		if now.After(deadline) {
+			c.declineEndTimes[studyID] = now
+		}
+	}
 	presence := &fedfencev1.AggregatorPresence{
 		Name: c.config.Name, Encodings: uint32(protocol.AllEncodings), DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
 		UnreachablePeers: c.listUnreachablePeersLocked(), SlowPeers: c.listSlowPeersLocked(now), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),

@@ -67,3 +67,24 @@ func (c *Coordinator) listSlowPeersLocked(now time.Time) (names []string) {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// watchStaging declines the study once a staging has passed the publication deadline and taken minPublicationWindowMs.
+// The transfer continues, so the round is still published if no other aggregator can do better.
+func (p *publication) watchStaging() (stop func()) {
+	timeout := time.Duration(max(p.getRemainingMs(), minPublicationWindowMs)) * time.Millisecond
+	deadline := p.config.Environment.ReadClock().Add(timeout)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stagingDeadlines[p.studyID] = deadline
+	return func() {
+		now := p.config.Environment.ReadClock()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if delete(p.stagingDeadlines, p.studyID); now.After(deadline) {
+			p.declineEndTimes[p.studyID] = now.Add(p.getBackoff(timeout, p.lateStagingCount))
+			p.lateStagingCount++
+		} else {
+			p.lateStagingCount = 0
+		}
+	}
+}

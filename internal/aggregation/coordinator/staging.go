@@ -31,6 +31,7 @@ func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) (
 			Query: p.round.GetQuery(),
 		}
 	}
+	defer p.watchStaging()()
 	var err error
 	if p.holders, err = p.config.Environment.StageModel(ctx, request); err != nil {
 		return nil, localError{fmt.Errorf("stage model: %w", err)}
