@@ -106,9 +106,6 @@ func (s *session) serveRequest(buffers *requestBuffers) error {
 	// A device that asks for the close does not know yet that it has a turn.
 	isNeeded := !buffers.header.ConnectionClose() || reply.HasAssignment && path == protocol.SessionPath
 	keepAlive := buffers.unreadSize >= 0 && isNeeded && keepsConnection(occupancy, &buffers.header)
-	if reply.BacklogBytes > 0 {
-		s.conn.TrackDownload(reply.BacklogBytes)
-	}
 	if err := s.writeResponse(buffers, reply, refusal, keepAlive); err != nil {
 		return err
 	}

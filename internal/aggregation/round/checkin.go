@@ -3,7 +3,6 @@ package round
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -99,18 +98,8 @@ func (a *Aggregator) admitDevice(ctx context.Context, r *round, mandate uint32, 
 		return nil, protocol.CodeUnavailable
 	}
 	if verdict == schedule.Admit {
-		// Repeated downloads are not in the backlog, so that no single device can fill it.
-		isLarge, remainingTime := len(task) >= schedule.MinBacklogBytes, time.Duration(r.info.GetCloseTimeMs()-timeMs)*time.Millisecond
-		// If the link cannot deliver all of guaranteedCount, half of it still lets the round publish.
-		if isLarge && 2*int(selectedCount) >= v.guaranteedCount && !a.meter.HasDownloadCapacity(remainingTime) {
-			return nil, protocol.CodeCohortFull
-		}
 		if refusal := a.selectMandate(ctx, r, mandate, timeMs); refusal != nil {
 			return nil, refusal.Code
-		}
-		if isLarge {
-			a.meter.RecordDownload(len(task), remainingTime)
-			v.backlogBytes += len(task)
 		}
 	}
 	updateBytes := r.format.GetCompactPayloadSize()

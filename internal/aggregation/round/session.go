@@ -12,8 +12,6 @@ type Reply struct {
 	// Parts may be shared by a cohort, and must not be modified.
 	Parts         [][]byte
 	HasAssignment bool
-	// BacklogBytes is the size of the tasks whose delivery the caller must report in schedule.Sample.Downloads.
-	BacklogBytes int
 }
 
 // GetSize returns the size of the body.
@@ -35,8 +33,6 @@ type session struct {
 	isReplyFull bool
 	// takesOneToken is set for a device of version 2, which knows only one standby appointment before a turn.
 	takesOneToken bool
-	// backlogBytes is that of the Reply.
-	backlogBytes int
 }
 
 // startSession looks up nothing that depends on the key, because the device has not yet proven that it holds it.
@@ -75,7 +71,7 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 		isServed, isUnavailable = isServed || outcome.Code != protocol.CodeUnavailable, isUnavailable || outcome.Code == protocol.CodeUnavailable
 		outcome.Encodings = s.encodings
 		if part = outcome.AppendPrefix(part, len(task)); outcome.Assignment != nil {
-			reply, part = Reply{append(reply.Parts, part, task), true, s.backlogBytes}, part[len(part):]
+			reply, part = Reply{append(reply.Parts, part, task), true}, part[len(part):]
 			s.isReplyFull = reply.GetSize() >= protocol.FullReplySize
 		}
 	}
@@ -119,5 +115,5 @@ func (a *Aggregator) CheckIn(ctx context.Context, body []byte) (Reply, *protocol
 		return Reply{}, convertOutcome(outcome)
 	}
 	assignment.Token, assignment.TimeMs, assignment.Appointment = s.token, timeMs, outcome.Appointment
-	return Reply{[][]byte{assignment.AppendPrefix(nil), task}, true, s.backlogBytes}, nil
+	return Reply{[][]byte{assignment.AppendPrefix(nil), task}, true}, nil
 }

@@ -45,7 +45,6 @@ type Sample struct {
 	// LossCount of those handshakes had a retransmission.
 	LossCount int
 	Ledger    LedgerLoad
-	Downloads DownloadLoad
 }
 
 // Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.
@@ -86,9 +85,8 @@ type Meter struct {
 	cpuElapsed time.Duration
 	cpuRates   [cpuRateCount]float64
 
-	link    linkControl
-	yield   yieldControl
-	backlog backlogControl
+	link  linkControl
+	yield yieldControl
 }
 
 // RecordCheckIn counts a check-in, whatever its outcome.
@@ -163,7 +161,6 @@ func (m *Meter) AddSample(sample Sample) {
 		sample.LossCount = 0 // A full listen queue drops packets too.
 	}
 	m.link.addSample(sample, m.trafficCounts)
-	m.backlog.addSample(sample.Downloads, sample.Interval)
 	m.yield.addSample(sample.Ledger, m.link.delayedCount > 0, getCPUCost(m.selectedCount, m.transferBytes), sample.Interval)
 	m.trafficCounts = trafficCounts{}
 }
@@ -190,11 +187,8 @@ func getCPUCost(selectedCount, transferBytes int) float64 {
 func (m *Meter) GetLimits() (cpu, link Limit) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if link = m.link.limit; !link.IsRecent() && m.backlog.limit.IsRecent() {
-		link = m.backlog.limit
-	}
 	if m.yield.limit.Saturated > m.cpu.Saturated {
-		return m.yield.limit, link
+		return m.yield.limit, m.link.limit
 	}
-	return m.cpu, link
+	return m.cpu, m.link.limit
 }

@@ -44,7 +44,7 @@ func (s *server) reportLoad(load poller.Load) {
 	}
 	s.aggregator.GetMeter().AddSample(schedule.Sample{
 		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
-		ReceivedBytes: load.ReceivedBytes, LossCount: load.LossCount, Ledger: ledgerLoad, Downloads: schedule.DownloadLoad(load.Downloads),
+		ReceivedBytes: load.ReceivedBytes, LossCount: load.LossCount, Ledger: ledgerLoad,
 		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
 	})
 }

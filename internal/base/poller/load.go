@@ -28,13 +28,4 @@ type Load struct {
 	SampleCount, LossCount int
 	// RoundTrip and MinRoundTrip are the median and the minimum of those, or 0 without a sample.
 	RoundTrip, MinRoundTrip time.Duration
-
-	Downloads DownloadLoad
-}
-
-// DownloadLoad describes the responses that TrackDownload announced.
-type DownloadLoad struct {
-	// DeliveredBytes were acknowledged during the interval. At its end, PendingCount responses wait for the network with PendingBytes.
-	DeliveredBytes, PendingBytes int64
-	PendingCount                 int
 }

@@ -27,7 +27,6 @@ type meter struct {
 	mutex     sync.Mutex
 	samples   []time.Duration
 	lossCount int
-	downloads []*download
 	// startCount sessions have waited for totalStartDelay.
 	startCount      int
 	totalStartDelay time.Duration
@@ -65,7 +64,6 @@ func (m *meter) finishInterval() Load {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	load.Downloads = m.measureDownloadsLocked()
 	load.StartDelay, m.totalStartDelay, m.startCount = m.totalStartDelay/time.Duration(max(m.startCount, 1)), 0, 0
 	if load.SampleCount = len(m.samples); load.SampleCount == 0 {
 		return load

@@ -74,9 +74,6 @@ func (*socket) EvictIfStalled() bool { return false }
 // GrowReceiveWindow does nothing here.
 func (*socket) GrowReceiveWindow(int) {}
 
-// TrackDownload has no effect, because only Linux measures a Load.
-func (*socket) TrackDownload(int) {}
-
 // ResetOnClose does nothing here: the connection closes as usual.
 func (*socket) ResetOnClose() {}
 

@@ -108,6 +108,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		",day,age,a,b,c\n0,Mon,80,1,5,x\n1,Tue,90,3,5,x\n2,Total,170,2,5,x\n": "line 4: the row begins with \"Total\"",
 		"age,label\n1,a\nlabel,age\nb,2\n":                                    "line 3: row is another header",
 		"age,x,label\n1,2,a\nx2,AGE,Label\n":                                  "line 3: row is another header",
+		"age,b,c,d,e,f\n1,1,1,1,1,1\nb,age,c,x,y,z\n":                         "line 3: row is another header",
 		"1,2\n3,age\n4,5\n":                                                   "line 1: no header names the column",
 		"id,age\n1,41\nTotal:,41\n":                                           "line 3: the row begins with \"Total:\"",
 		"age,label,x\n1,a,\n2,5,b,\n":                                         "line 3: row has 4 cells, but line 1 has 3",
@@ -142,6 +143,7 @@ func TestRowOfTotalsIsRefusedAndAValueIsNot(t *testing.T) {
 		"Mon,80\nTotal (1 day),80\nTue,1\n":                             true,
 		"Total,250\nPartial,100\nPartial,200\nTotal,300\nPartial,150\n": false,
 		"May,400\nMay,500\nTotal,900\nJune,500\nTotal,500\n":            true,
+		"May,4\nMay,5\nTotal,9\nJune,0\nJune,1\nTotal,1\n":              true,
 		"Vu,Lan\nSum,Mei\n":                                             false,
 	} {
 		for _, indent := range []string{"", ","} {

@@ -88,16 +88,19 @@ func (t *Table) hasRowBefore(line int, sharedNames, expected nameSet) bool {
 
 var errOtherHeader = errors.New("row is another header: give concatenated files the same columns in the same order")
 
-// isReorderedHeader reports whether row consists mostly of the header's names, not all in their own columns,
-// and no other number or missing value. A data row may have a column's name as its value, such as "stroke".
+// isReorderedHeader reports whether row has several of the header's names, not all in their own columns,
+// and no other number or missing value. A data row may have a column's name as its value, such as "stroke",
+// so one of the names must be in its own column, or most cells must be names.
 func (t *Table) isReorderedHeader(row Row, names nameSet) bool {
-	hasMovedName := false
+	hasMovedName, hasUnmovedName := false, false
 	for i, cell := range row.cells[:countCells(row.cells)] {
 		if name := CollapseName(cell); names[name] {
-			hasMovedName = hasMovedName || i >= len(t.header) || CollapseName(t.header[i]) != name
+			isMoved := i >= len(t.header) || CollapseName(t.header[i]) != name
+			hasMovedName, hasUnmovedName = hasMovedName || isMoved, hasUnmovedName || !isMoved
 		} else if cells.IsNumber(cell) || cells.IsMissing(cell) && (i > 0 || cell != "") {
 			return false
 		}
 	}
-	return hasMovedName && names.countMatches(row.cells) > max(1, countCells(row.cells)/2)
+	count := names.countMatches(row.cells)
+	return hasMovedName && count > 1 && (hasUnmovedName || 2*count > countCells(row.cells))
 }

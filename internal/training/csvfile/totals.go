@@ -40,8 +40,8 @@ func (t *Table) findTotalLabel(row Row) (index int, canBeValue bool) {
 func (t *Table) checkTotals(labelIndex int) error {
 	var first, last Row
 	var sinceLabel, all columnSums
-	// One sum among several rows with the label is a coincidence. The copy of a single row proves nothing either way.
-	hasOtherWord, hasOtherDigit, labeledCount, sumCount, copyCount := false, false, 0, 0, 0
+	// One sum among several rows with the label is a coincidence. The copy of a single row, or a sum of at most 1, proves nothing either way.
+	hasOtherWord, hasOtherDigit, labeledCount, sumCount, neutralCount := false, false, 0, 0, 0
 	for row := range t.scanDataRows {
 		last = row
 		index, canBeValue := t.findTotalLabel(row)
@@ -57,15 +57,15 @@ func (t *Table) checkTotals(labelIndex int) error {
 		}
 		if labeledCount++; sinceLabel.matchesRow(row) || all.matchesRow(row) {
 			sumCount++
-		} else if sinceLabel.rowCount == 1 && sinceLabel.equalsRow(row) {
-			copyCount++
+		} else if sinceLabel.rowCount > 0 && sinceLabel.equalsRow(row, true) {
+			neutralCount++
 		}
 		if sinceLabel = (columnSums{}); first.cells == nil {
 			first = row
 		}
 	}
 	isOnlyInLastRow := first.Line == last.Line && strings.EqualFold(first.cells[labelIndex], "total") && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
-	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-copyCount || labeledCount == 1 && all.matchesRow(first) {
+	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-neutralCount || labeledCount == 1 && all.matchesRow(first) {
 		return t.newTotalsError(first)
 	}
 	return nil
@@ -108,10 +108,10 @@ func (s *columnSums) addRow(row Row) {
 	}
 }
 
-func (s *columnSums) matchesRow(row Row) bool { return s.rowCount > 1 && s.equalsRow(row) }
+func (s *columnSums) matchesRow(row Row) bool { return s.rowCount > 1 && s.equalsRow(row, false) }
 
-// equalsRow reports whether one large number of the row, or most of those other than 0, are the sums. A sum of 1 proves nothing.
-func (s *columnSums) equalsRow(row Row) bool {
+// equalsRow reports whether one large number of the row, or most of those other than 0, are the sums.
+func (s *columnSums) equalsRow(row Row, allowsTrivialSums bool) bool {
 	const minLargeSum = 100
 	return slices.ContainsFunc(decimalSeparators, func(separator string) bool {
 		balance, largestSum := 0, 0.0
@@ -124,6 +124,6 @@ func (s *columnSums) equalsRow(row Row) bool {
 				balance--
 			}
 		}
-		return balance > 0 && largestSum > 1 || largestSum >= minLargeSum
+		return balance > 0 && largestSum > 1 || largestSum >= minLargeSum || allowsTrivialSums && balance >= 0
 	})
 }
