@@ -19,7 +19,10 @@ func newMemberAddCommand() *cobra.Command {
 		Use:   "add NAME [ADDRESS]",
 		Short: "Admit a replica",
 		Long: `Admit the replica whose credential has the given NAME. Once started, it joins as a
-learner, and votes when it has caught up. ADDRESS defaults to the cluster file's.`,
+learner, and votes when it has caught up. ADDRESS defaults to the cluster file's.
+
+Repeat the command if the cluster's only voter starts from a copy of its directory
+before NAME votes.`,
 		Args: command.RequireArguments(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
@@ -31,16 +34,31 @@ learner, and votes when it has caught up. ADDRESS defaults to the cluster file's
 				} else {
 					return fmt.Errorf("the cluster file has no ledger %q, so ADDRESS is required", member.Name)
 				}
-				if err := exchange.AddMember(ctx, member.Name, member.Address); err != nil {
+				if err := recordIncarnations(ctx, command.GetClusterDirectory(cmd), exchange); err != nil {
 					return err
 				}
-				if !protocol.IsGateway(member.Name) {
-					if err := provision.RecordAdmittedLedger(command.GetClusterDirectory(cmd), exchange.Cluster(), member.Name); err != nil {
-						return fmt.Errorf("%s is a member, but recording that in the cluster directory failed: %w", member.Name, err)
-					}
+				if err := exchange.AddMember(ctx, member.Name, member.Address); err != nil {
+					return err
 				}
 				return printMembers(ctx, cmd, exchange)
 			})
 		},
 	}
+}
+
+// recordIncarnations must precede an admission. It keeps the original of a moved voter, in directory, from leading alone.
+func recordIncarnations(ctx context.Context, directory string, exchange *client.Client) error {
+	status, err := exchange.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range status.GetMembers() {
+		if !member.GetVoter() {
+			continue
+		}
+		if err := provision.RecordIncarnation(directory, exchange.Cluster(), member.GetName(), member.GetIncarnation()); err != nil {
+			return fmt.Errorf("record the incarnation of %s in the cluster directory: %w", member.GetName(), err)
+		}
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 // knownMembers is what the replica has last written to Config.KnownMembersPath.
 type knownMembers struct {
 	voterNames atomic.Pointer[[]string]
-	// memberCount includes learners, whose removal must clear node.KnownMembers.AdmittedNames.
+	// memberCount includes learners, whose admission must clear node.KnownMembers.AddedNames.
 	memberCount atomic.Int64
 	// mutex guards the file and the remaining fields.
 	mutex                                sync.Mutex
@@ -83,7 +83,7 @@ func (r *Replica) storeKnownMembers(isPeriodic bool) {
 		_ = os.Remove(r.config.KnownMembersPath) // The update fails if the file remains.
 	}
 	err := node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, func(stored *node.KnownMembers) {
-		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames, stored.AdmittedNames = names, addresses, state.AppliedIndex, nil, nil
+		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames, stored.Incarnation = names, addresses, state.AppliedIndex, nil, 0
 	})
 	if err != nil && !known.hasWriteFailed {
 		r.config.Logger.Error("storing the names of the voters failed", "error", err)

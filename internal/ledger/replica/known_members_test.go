@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -186,6 +187,7 @@ func TestDataWithUnstartedLearnersWaitsForKnownVoters(t *testing.T) {
 	require.Eventually(t, first.IsServing, testTimeout, 5*time.Millisecond, "the learners have never voted")
 	for _, s := range c.servers[1:] {
 		c.startServer(s)
+		require.NoError(t, first.AddMember(c.ctx, s.node.Name, s.node.Address, nil))
 	}
 	c.waitUntilHealthy()
 	c.waitUntilVotersAreStored(first)
@@ -200,6 +202,29 @@ func TestDataWithUnstartedLearnersWaitsForKnownVoters(t *testing.T) {
 	for _, s := range c.servers[1:] {
 		c.startServer(s)
 	}
+	c.waitUntilHealthy()
+	c.checkHistory(c.servers...)
+}
+
+func TestCopyOfSingleVoterPromotesOnlyLearnersThatItAdmitted(t *testing.T) {
+	c := newTestCluster(t, 1, nil)
+	first, learner := c.servers[0], c.addServer(c.nodes.AddNode(t, pki.RoleLedger))
+	var areModelsRepaired atomic.Bool
+	learner.config.AreModelsRepaired = areModelsRepaired.Load
+	c.startServer(learner)
+	require.NoError(t, first.AddMember(c.ctx, learner.node.Name, learner.node.Address, nil))
+	require.Eventually(t, learner.IsServing, testTimeout, 5*time.Millisecond)
+	c.enrollPatients(first, 1)
+	c.stopServer(first)
+	c.moveData(first)
+	areModelsRepaired.Store(true)
+	c.startServer(first)
+	require.Eventually(t, func() bool {
+		return first.IsServing() && strings.Contains(learner.GetStatus().RecoveryState, "waiting to be added")
+	}, testTimeout, 5*time.Millisecond)
+	require.Len(t, first.ListMembers(), 1)
+
+	require.NoError(t, first.AddMember(c.ctx, learner.node.Name, learner.node.Address, nil))
 	c.waitUntilHealthy()
 	c.checkHistory(c.servers...)
 }

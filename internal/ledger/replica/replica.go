@@ -172,10 +172,10 @@ func Start(config Config) (*Replica, error) {
 	r.core, err = core.New(core.Config{
 		Address:            config.Address,
 		Seeds:              config.Seeds,
-		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames, known.AdmittedNames),
+		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames),
 		KnownVoterNames:    known.VoterNames,
-		AdmittedNames:      known.AdmittedNames,
 		KnownAppliedIndex:  known.AppliedIndex,
+		KnownIncarnation:   known.Incarnation,
 		LacksKnownMembers:  config.KnownMembersPath != "" && known.FormatVersion == 0,
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

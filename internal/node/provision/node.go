@@ -181,23 +181,27 @@ func AddNode(directory string, planned Node) (string, error) {
 
 // recordAddedLedger notes name in the other ledgers' directories, whose data may predate it and may be installed later.
 func recordAddedLedger(directory string, cluster *protocol.Cluster, name string) error {
-	return updateOtherLedgers(directory, cluster, name, func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) })
-}
-
-// RecordAdmittedLedger notes in the other ledgers' directories that name has become a member.
-func RecordAdmittedLedger(directory string, cluster *protocol.Cluster, name string) error {
-	return updateOtherLedgers(directory, cluster, name, func(known *node.KnownMembers) { known.AdmittedNames = append(known.AdmittedNames, name) })
-}
-
-func updateOtherLedgers(directory string, cluster *protocol.Cluster, name string, update func(*node.KnownMembers)) error {
 	for _, server := range cluster.Ledgers {
-		nodeDirectory := GetNodePath(directory, server.Name)
-		if _, err := os.Stat(nodeDirectory); server.Name == name || errors.Is(err, fs.ErrNotExist) {
+		if server.Name == name {
 			continue
 		}
-		if err := node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, update); err != nil {
+		if err := updateKnownMembers(directory, cluster, server.Name, func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RecordIncarnation notes incarnation in the directory of the ledger name, which may serve from a copy of that directory.
+func RecordIncarnation(directory string, cluster *protocol.Cluster, name string, incarnation uint64) error {
+	return updateKnownMembers(directory, cluster, name, func(known *node.KnownMembers) { known.Incarnation = max(known.Incarnation, incarnation) })
+}
+
+// updateKnownMembers does nothing if directory has no node directory for name.
+func updateKnownMembers(directory string, cluster *protocol.Cluster, name string, update func(*node.KnownMembers)) error {
+	nodeDirectory := GetNodePath(directory, name)
+	if _, err := os.Stat(nodeDirectory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, update)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -100,6 +98,8 @@ func (c *Core) evaluateColdStart() coldStart {
 	case result.isComplete && result.trustedVoterCount >= quorum && absentName == "":
 	case c.identity.RollbackSuspected && absentName != "":
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy, and may be older than the addition of " + absentName
+	case c.isCopyOfSingleVoter() && c.latestMembership.findByName(c.name).GetIncarnation() < c.config.KnownIncarnation:
+		result.blockingReason = "waiting for a leader: this replica has served from another copy of its node directory"
 	case c.identity.Incarnation == 0 && absentName != "":
 		// The replica may have run from a copy of this directory.
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory has never run, and may be older than the addition of " + absentName
@@ -131,15 +131,12 @@ func (c *Core) findAbsentKnownMember() string {
 	return ""
 }
 
-// checkAdmittedNames detects the rollback of a single voter, without which no admission commits.
-func (c *Core) checkAdmittedNames() {
-	// A crash may have lost the commit index of the admission.
-	hasPendingChange := slices.ContainsFunc(c.log.listEntriesAfter(c.applies.appliedIndex), func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
-	for _, name := range c.config.AdmittedNames {
-		if !hasPendingChange && c.latestMembership.getQuorum() == 1 && c.latestMembership.findByName(name) == nil {
-			c.suspectRollback("the node directory remembers the admission of " + name)
-		}
-	}
+// isCopyOfSingleVoter reports whether the replica recovers from a copy whose original may be a majority by itself.
+//
+// That original must not lead once the cluster has more voters. So the copy removes the learners that both logs have,
+// and `member add` stores the copy's incarnation beside the original, as Config.KnownIncarnation, before it admits one again.
+func (c *Core) isCopyOfSingleVoter() bool {
+	return c.identity.RollbackSuspected && c.latestMembership.getQuorum() == 1 && c.latestMembership.findByID(c.identity.RaftId).GetVoter()
 }
 
 // computeMaxPosition bounds the ledger position at the end of the log.

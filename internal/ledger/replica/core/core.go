@@ -45,10 +45,10 @@ type Config struct {
 	KnownMemberNames []string
 	// KnownVoterNames are those of them that have voted.
 	KnownVoterNames []string
-	// AdmittedNames, from the same source, are replicas that have become members.
-	AdmittedNames []string
 	// KnownAppliedIndex, from the same source, is an index that this replica has applied.
 	KnownAppliedIndex uint64
+	// KnownIncarnation, from the same source, is an incarnation in which this replica has served, possibly from another directory.
+	KnownIncarnation uint64
 	// LacksKnownMembers is set if that source is missing, as in the directories of earlier releases.
 	LacksKnownMembers bool
 	Ledger            StateReader
@@ -195,7 +195,9 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 	if c.log.getLastEntry().Index < config.KnownAppliedIndex {
 		c.suspectRollback("the node directory remembers a longer log")
 	}
-	c.checkAdmittedNames()
+	if c.recovery.knownIncarnation = config.KnownIncarnation; c.incarnation < config.KnownIncarnation {
+		c.suspectRollback("the node directory remembers a later incarnation")
+	}
 	c.startProbing("start")
 	return c, nil
 }

@@ -62,7 +62,7 @@ func (c *Core) advanceMembership() {
 		l.membershipRequests = slices.Delete(l.membershipRequests, i, i+1)
 		c.sendResponse(request.leaderRequest, plan.response)
 	}
-	if plan.members == nil {
+	if plan.members == nil && !c.isCopyOfSingleVoter() {
 		plan = c.planPromotion()
 	}
 	if plan.members != nil && c.node.ProposeConfChange(newConfChange(plan.members)) == nil {
@@ -136,6 +136,9 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 		next.RaftId, next.Voter = c.newRaftID(), false
 	}
 	members := c.membership.listMembersWith(next)
+	if next.Name == c.name && c.isCopyOfSingleVoter() {
+		members = slices.DeleteFunc(members, func(other *v1.Member) bool { return other != next && !protocol.IsGateway(other.Name) })
+	}
 	if c.lowersQuorumBelowMajority(members) {
 		// If the other voters are no majority, the leader steps down, and evaluateColdStart decides.
 		return planRefusal("waiting for another member to vote again: replacing %s now would let fewer than a majority of %d members commit", member.Name, c.membership.countVotingMembers())

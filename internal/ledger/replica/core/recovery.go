@@ -32,6 +32,8 @@ const (
 	// An incarnation is a start count times incarnationBase plus a random number,
 	// so that an old disk does not repeat an incarnation that no reachable peer remembers.
 	incarnationBase = 1_000_000_000
+	// copyStartCountOffset keeps the incarnations of a single voter's copy above those of its original, even if that starts again.
+	copyStartCountOffset = 10_000
 )
 
 type recovery struct {
@@ -168,6 +170,9 @@ func (c *Core) advanceProbing() {
 	case !r.hasIncarnation:
 		r.hasIncarnation = true
 		startCount := max(c.identity.Incarnation, r.knownIncarnation)/incarnationBase + 1
+		if c.isCopyOfSingleVoter() {
+			startCount += copyStartCountOffset
+		}
 		c.updateIdentity(func(identity *peerv1.Identity) {
 			identity.Incarnation = startCount*incarnationBase + c.config.Random.Uint64N(incarnationBase)
 		})
