@@ -30,7 +30,7 @@ type Participant[F any] struct {
 	// fields that the round asks for and the mandate permits.
 	ReadField func(name string) (F, error)
 	// ReadColumns, if set, replaces ReadField. It must read only the field's listed columns.
-	// Without it, the device skips every round once an amendment has removed a column.
+	// Without it, the device skips every round once an amendment has removed a column, also under a new grant.
 	ReadColumns func(protocol.Field) (F, error)
 	// IsEligible, if set, reports whether the device has records that meet the signed terms.
 	// It is called once per grant, before any check-in. Terms with criteria require it.

@@ -68,7 +68,7 @@ func (s *participantSession[F]) getStudyState(mandate Mandate) *studyState {
 		s.OnMandate(mandate)
 	}
 	if previous != nil {
-		return &studyState{mandate: mandate, trainerSlot: previous.trainerSlot}
+		return &studyState{mandate: mandate, terms: mandateTerms{fieldColumns: s.copyStudyState(previous).terms.fieldColumns}, trainerSlot: previous.trainerSlot}
 	}
 	return &studyState{mandate: mandate, trainerSlot: make(chan struct{}, 1)}
 }
@@ -92,7 +92,7 @@ func (s *participantSession[F]) checkMandate(study *studyState, isExhausted bool
 	case s.AllStudies && now.Before(study.retryTime):
 		return study.stopErr
 	}
-	terms, err := s.adoptTerms(study.mandate)
+	terms, err := s.adoptTerms(study.mandate, known.terms.fieldColumns)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if study.terms, study.retryTime = terms, (time.Time{}); err != nil {

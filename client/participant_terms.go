@@ -18,21 +18,29 @@ type mandateTerms struct {
 	// signed is nil for a grant of format 1. current is signed, or else the terms of the latest assignment.
 	signed, current *protocol.Terms
 	currentHash     protocol.Hash
+	// fieldColumns has the columns of this and all earlier mandates for the study, unless the Participant has ReadColumns.
+	fieldColumns
 }
 
-// adoptTerms parses the signed terms and evaluates eligibility.
-func (p *Participant[F]) adoptTerms(mandate Mandate) (mandateTerms, error) {
+// adoptTerms parses the signed terms and evaluates eligibility. columns are those of earlier mandates.
+func (p *Participant[F]) adoptTerms(mandate Mandate, columns fieldColumns) (mandateTerms, error) {
 	var signed *protocol.Terms
 	if mandate.Grant.HasTermsHash() {
 		var err error
 		if signed, err = protocol.ParseTerms(mandate.Terms); err != nil {
-			return mandateTerms{}, fmt.Errorf("read the signed terms: %w", err)
+			return mandateTerms{fieldColumns: columns}, fmt.Errorf("read the signed terms: %w", err)
 		}
-		if err := p.checkEligibility(mandate, signed); err != nil {
-			return mandateTerms{}, err
+		if p.ReadColumns == nil {
+			columns, err = p.Patient.recordSignedColumns(mandate.Grant.Study, signed, columns)
+		}
+		if err == nil {
+			err = p.checkEligibility(mandate, signed)
+		}
+		if err != nil {
+			return mandateTerms{fieldColumns: columns}, err
 		}
 	}
-	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}, nil
+	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash, fieldColumns: columns}, nil
 }
 
 func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Terms) error {
@@ -97,13 +105,4 @@ func (m *mandateTerms) checkAssignment(grant *protocol.Grant, selection *Selecti
 		return nil, fmt.Errorf("%w: the assignment's scope or its charge of %d differs from its terms", ErrNotPermitted, selection.Charge)
 	}
 	return terms, nil
-}
-
-// hasRemovedColumns reports whether field lacks a column that the patient signed.
-func (m *mandateTerms) hasRemovedColumns(field protocol.Field) bool {
-	if m.signed == nil {
-		return false
-	}
-	signed, _ := m.signed.FindField(field.Name)
-	return len(field.Columns) < len(signed.Columns)
 }

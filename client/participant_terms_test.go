@@ -224,3 +224,31 @@ func TestEarlierReleaseDoesNotDecideEligibilityForAQuotedCode(t *testing.T) {
 	_, err = upgraded.Participate(t.Context())
 	require.NoError(t, err)
 }
+
+func TestRemovedColumnIsNotReadUnderANewGrant(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		p, _ := newPrivateParticipant(t, trainConstant)
+		unused := p.Participant
+		if restarts {
+			p.Patient.PersistAt(filepath.Join(t.TempDir(), "patient.json"))
+		}
+		participateWithColumns := func(columns ...string) error {
+			terms := newPrivateTerms()
+			terms.Fields[0].Columns = columns
+			p.grant.Terms.Document = p.mock.setRoundTerms(t, terms)
+			mustSucceed(p.Patient.Grant(t.Context(), p.grant))
+			if p.readFields = nil; restarts {
+				p.Participant = unused
+			}
+			_, err := p.Participate(t.Context())
+			return err
+		}
+		require.NoError(t, participateWithColumns("lead_1"))
+		require.NoError(t, participateWithColumns("lead_1", "lead_2"))
+		require.ErrorContains(t, participateWithColumns("lead_2", "lead_3"), "needs ReadColumns")
+		require.Empty(t, p.readFields)
+		p.ReadColumns = func(protocol.Field) (string, error) { return "", nil }
+		mustSucceed(p.Participate(t.Context()))
+	}
+}

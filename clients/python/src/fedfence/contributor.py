@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from fedfence.code_errors import unwrap_client
+from fedfence.columns_file import FieldColumns, merge_columns
 from fedfence.compact import allows_compact_payload, compact_payload
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device_messages import Assignment, MandateSigner
@@ -42,6 +43,7 @@ POLL_SECONDS = 0.5
 # Bounds how long a read of the mandates delays a check-in.
 MANDATE_READ_ATTEMPT_COUNT = 4
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
+_OTHER_CRITERIA_MESSAGE = "participant was built for other eligibility criteria: select the records and build it again"
 
 _Result = TypeVar("_Result")
 
@@ -93,6 +95,10 @@ class Contributor:
     read_records: RecordReader | None
     required_fields: frozenset[str] = frozenset()
     skips_evaluation: bool = False
+    # The app has selected its records by these criteria, because no function that supplies data receives any.
+    criteria: frozenset[tuple[str, str, str]] | None = None
+    # Without read_columns, the app may read every column of this and all earlier mandates.
+    _signed_columns: FieldColumns = field(default_factory=dict)
     _trainer_lock: threading.Lock = field(default_factory=threading.Lock)
     # The terms of the mandate at the adopted position, or of its latest assignment.
     _adopted_position: int = 0
@@ -117,7 +123,17 @@ class Contributor:
         """Evaluate eligibility, once per grant."""
         if mandate.position == self._adopted_position:
             return
-        if mandate.terms and self.is_eligible:
+        if mandate.terms and not self.read_columns:
+            columns = merge_columns(self._signed_columns, mandate.terms.columns)
+            self._signed_columns = self.patient.spending_file.record_signed_columns(mandate, columns)
+        criteria = _get_criteria(mandate)
+        if self.criteria is None:
+            self.criteria = criteria
+        if criteria != self.criteria:
+            # The participant may be built for a later grant, of which it learns by checking in. It serves no round.
+            if self._adopted_position:
+                raise NotEligibleError(_OTHER_CRITERIA_MESSAGE)
+        elif mandate.terms and self.is_eligible:
             if not self.patient.spending_file.decide_eligibility(mandate, mandate.terms, self.is_eligible):
                 raise NotEligibleError("device has no eligible records for the study")
         elif mandate.terms and mandate.terms.criteria:
@@ -208,11 +224,11 @@ class Contributor:
         self._terms = terms
         if excess := sorted(self.required_fields - assignment.scope.fields):
             raise NotPermittedError(f"client reads the fields {excess}, which the round does not ask for")
-        if (
-            terms
-            and mandate.terms
-            and not self.read_columns
-            and not terms.columns.items() <= mandate.terms.columns.items()
+        if _get_criteria(mandate) != self.criteria:
+            raise NotPermittedError(_OTHER_CRITERIA_MESSAGE)
+        if terms and any(
+            columns and set(self._signed_columns.get(name, ())) - set(columns)
+            for name, columns in terms.columns.items()
         ):
             raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
 
@@ -272,6 +288,10 @@ class Contributor:
         return ClientCall.prepare_call(
             client, selection, self.config, self.tensor_names, keeps_file_order=not any(columns.values())
         )
+
+
+def _get_criteria(mandate: Mandate) -> frozenset[tuple[str, str, str]]:
+    return frozenset(mandate.terms.criteria if mandate.terms else ())
 
 
 def build_timeout_error() -> TimeoutError:

@@ -69,6 +69,7 @@ class Participant(_SessionRunner):
         `read_columns` replaces `read_field`, and also receives the field's columns. `tensor_names` is the order of the
         arrays of `fit`. `is_eligible` reports, once per grant, whether the device has records that meet the terms.
         `read_records` answers rounds of statistics: it maps each of the given columns to its eligible records' values.
+        The participant serves only the criteria of `study`, or of its first mandate if `study` is a name or an ID.
         """
         if (read_field is None) == (read_columns is None):
             raise InvalidDataError("expected exactly one of read_field and read_columns")
@@ -85,6 +86,7 @@ class Participant(_SessionRunner):
             tensor_names,
             is_eligible,
             read_records,
+            criteria=frozenset(study.terms.criteria) if isinstance(study, Study) and study.terms else None,
         )
         self._served = ServedStudies(
             patient, study_id, lambda mandate: contributor if mandate.grant.study_id == study_id else None

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const columnsFormatVersion = 1
+
+// fieldColumns maps each data field to a sorted set of columns.
+type fieldColumns map[string][]string
+
+func (f fieldColumns) addColumns(other fieldColumns) {
+	for name, columns := range other {
+		if len(columns) > 0 {
+			f[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f[name], columns))))
+		}
+	}
+}
+
+// hasRemovedColumns reports whether field lacks one of its columns in f. Terms of cluster version 1 list none.
+func (f fieldColumns) hasRemovedColumns(field protocol.Field) bool {
+	return len(field.Columns) > 0 && slices.ContainsFunc(f[field.Name], func(column string) bool { return !slices.Contains(field.Columns, column) })
+}
+
+// columnsFile is PATH.columns, which the Python library uses too. It has the keys of spendingFile.
+type columnsFile struct {
+	FormatVersion int                     `json:"format_version"`
+	Studies       map[string]fieldColumns `json:"studies"`
+}
+
+// recordSignedColumns returns the union of known, the columns of signed, and those that earlier calls stored for the study.
+// ReadField receives no columns, so it may read any of these, also under a later grant.
+func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, known fieldColumns) (fieldColumns, error) {
+	union := fieldColumns{}
+	union.addColumns(known)
+	for _, field := range signed.Fields {
+		union.addColumns(fieldColumns{field.Name: field.Columns})
+	}
+	if p.statePath == "" {
+		return union, nil
+	}
+	idKey := fmt.Sprintf("%s/%d", p.id, study)
+	key := idKey
+	if name := p.GetState().findStudyName(study); name != "" {
+		key = fmt.Sprintf("%s/%s", p.id, name)
+	}
+	path, content := jsonfile.ResolvePath(p.statePath+".columns"), columnsFile{columnsFormatVersion, map[string]fieldColumns{}}
+	if err := jsonfile.ReadValue(path, columnsFormatVersion, &content); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return union, fmt.Errorf("read the signed columns: %w", err)
+	}
+	mergeEntries := func() error {
+		union.addColumns(content.Studies[idKey])
+		union.addColumns(content.Studies[key])
+		delete(content.Studies, idKey)
+		content.Studies[key] = union
+		return nil
+	}
+	// A full or read-only disk does not stop a study without privacy. The union then lasts as long as the process.
+	if jsonfile.UpdateValue(path, columnsFormatVersion, &content, mergeEntries) != nil {
+		return union, mergeEntries()
+	}
+	return union, nil
+}

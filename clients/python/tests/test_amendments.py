@@ -1,0 +1,44 @@
+import json
+from types import SimpleNamespace
+
+import pytest
+from conftest import TERMS
+from test_participant import build_participant, run_round
+
+from fedfence import NotEligibleError, NotPermittedError, Participant, Patient
+
+CLIENT = SimpleNamespace(fit=lambda parameters, _: (parameters, 1, {}))
+
+
+def amend_terms(cluster, study, **changes):
+    path = cluster.directory / f"{study.name}.yaml"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"terms": TERMS | changes}))
+    cluster.run_command("study", "amend", path, "--yes")
+    return cluster.build_client().get_study(study.id)
+
+
+def test_removed_column_is_not_read_under_a_new_grant(cluster, patient, identity_file):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
+    patient.grant_consent(study)
+    run_round(running := build_participant(patient, study))
+    patient.grant_consent(amended := amend_terms(cluster, study, fields={"x": ["pulse"]}))
+    restarted = Patient(cluster.build_client(), identity_file)
+    for participant in running, Participant(restarted, amended, pytest.fail, pytest.fail):
+        with pytest.raises(NotPermittedError, match="needs read_columns"):
+            run_round(participant)
+    assert run_round(Participant(patient, study, lambda _: CLIENT, read_columns=lambda *_: None)).weight == 1
+
+
+def test_participant_serves_only_the_criteria_for_which_it_was_built(cluster, patient):
+    def wrap_client(study):
+        return Participant.wrap_client(patient, study, CLIENT, fields=["x"], is_eligible=lambda _: True)
+
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["age >= 12"]})
+    patient.grant_consent(study)
+    run_round(running := wrap_client(study.name))
+    patient.grant_consent(amended := amend_terms(cluster, study, eligibility=["age >= 18"]))
+    with pytest.raises(NotEligibleError, match="other eligibility criteria"):
+        run_round(running)
+    with pytest.raises(NotPermittedError, match="other eligibility criteria"):
+        run_round(wrap_client(study))
+    assert run_round(wrap_client(amended)).weight == 1
