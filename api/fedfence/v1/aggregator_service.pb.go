@@ -760,7 +760,11 @@ type CollectResponse struct {
 	IndicatorShift *int64 `protobuf:"zigzag64,33,opt,name=indicator_shift,json=indicatorShift,proto3,oneof" json:"indicator_shift,omitempty"`
 	// By mandate index, the positive record count of each accepted answer that is not excluded.
 	// Empty unless the round is a query without privacy and without max_records.
-	RecordCounts  map[uint32]float32 `protobuf:"bytes,34,rep,name=record_counts,json=recordCounts,proto3" json:"record_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	RecordCounts map[uint32]float32 `protobuf:"bytes,34,rep,name=record_counts,json=recordCounts,proto3" json:"record_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	// Mandates whose download was late or whose upload began, and whose update has not arrived here.
+	UnfinishedTransfers []byte `protobuf:"bytes,35,opt,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinished_transfers,omitempty"`
+	// The number of updates that were accepted in each tenth of the round.
+	ArrivalCounts []uint32 `protobuf:"varint,36,rep,packed,name=arrival_counts,json=arrivalCounts,proto3" json:"arrival_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +907,20 @@ func (x *CollectResponse) GetIndicatorShift() int64 {
 func (x *CollectResponse) GetRecordCounts() map[uint32]float32 {
 	if x != nil {
 		return x.RecordCounts
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetUnfinishedTransfers() []byte {
+	if x != nil {
+		return x.UnfinishedTransfers
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetArrivalCounts() []uint32 {
+	if x != nil {
+		return x.ArrivalCounts
 	}
 	return nil
 }
@@ -1214,7 +1232,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
 	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\x12\x1d\n" +
 	"\n" +
-	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xd2\x06\n" +
+	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xac\a\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1234,7 +1252,9 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x12I\n" +
 	"\x11statistic_changes\x18  \x03(\v2\x1c.fedfence.v1.StatisticChangeR\x10statisticChanges\x12,\n" +
 	"\x0findicator_shift\x18! \x01(\x12H\x00R\x0eindicatorShift\x88\x01\x01\x12S\n" +
-	"\rrecord_counts\x18\" \x03(\v2..fedfence.v1.CollectResponse.RecordCountsEntryR\frecordCounts\x1a?\n" +
+	"\rrecord_counts\x18\" \x03(\v2..fedfence.v1.CollectResponse.RecordCountsEntryR\frecordCounts\x121\n" +
+	"\x14unfinished_transfers\x18# \x01(\fR\x13unfinishedTransfers\x12%\n" +
+	"\x0earrival_counts\x18$ \x03(\rR\rarrivalCounts\x1a?\n" +
 	"\x11WeightCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +

@@ -77,13 +77,14 @@ type Coordinator struct {
 	sumFailures     map[sumSource]sumFailure
 	// stagingDeadlines has, by study, the time from which a staging in progress declines the study.
 	stagingDeadlines map[uint32]time.Time
+	cohortLimits     map[uint32]cohortLimit
 }
 
 // New returns a coordinator that holds no epoch yet.
 func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time),
-		sumFailures: make(map[sumSource]sumFailure), stagingDeadlines: make(map[uint32]time.Time),
+		sumFailures: make(map[sumSource]sumFailure), stagingDeadlines: make(map[uint32]time.Time), cohortLimits: make(map[uint32]cohortLimit),
 	}
 }
 

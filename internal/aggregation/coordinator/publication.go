@@ -88,7 +88,11 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	p.aggregate = newAggregate(tensor.NewRoundFormat(study), d.noise.values)
 	// An earlier report would move the study while this coordinator publishes the shares that it has.
 	defer p.recordSumOutcomes()
-	return p.repeatAttempts(ctx)
+	if err := p.repeatAttempts(ctx); err != nil {
+		return err
+	}
+	p.updateCohortLimit()
+	return nil
 }
 
 func (p *publication) repeatAttempts(ctx context.Context) error {

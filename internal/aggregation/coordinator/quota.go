@@ -52,8 +52,8 @@ type share struct {
 	returnCount uint32
 }
 
-func newQuota(study *fedfencev1.Study, round uint64, inherited bool) *quota {
-	cohortSize := study.GetConfig().GetCohortSize()
+func (c *Coordinator) newQuotaLocked(study *fedfencev1.Study, round uint64, inherited bool) *quota {
+	cohortSize := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
 	// A device that misses its reply uses quota without training. Another 0.5% makes up for those.
 	return &quota{epoch: study.GetEpoch(), round: round, cohortSize: cohortSize + cohortSize/200, inherited: inherited, shares: make(map[uint64]share)}
 }
@@ -62,7 +62,7 @@ func newQuota(study *fedfencev1.Study, round uint64, inherited bool) *quota {
 func (c *Coordinator) startQuota(study *fedfencev1.Study, round uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.quotas[study.GetId()] = newQuota(study, round, false)
+	c.quotas[study.GetId()] = c.newQuotaLocked(study, round, false)
 }
 
 // GrantQuota answers an aggregator that has used all of its quota.
@@ -76,7 +76,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	c.mu.Lock()
 	q := c.quotas[study.GetId()]
 	if q == nil || q.epoch != study.GetEpoch() || q.round != request.GetRound() {
-		q = newQuota(study, request.GetRound(), true)
+		q = c.newQuotaLocked(study, request.GetRound(), true)
 		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
 	}
 	usage := request.GetUsage()

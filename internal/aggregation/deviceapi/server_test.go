@@ -89,6 +89,12 @@ func startServer(tb testing.TB) func(testing.TB) connection {
 
 // startServerWithOptions calls setOptions, unless nil, for the sockets of both sides.
 func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
+	return startServerWithHandler(tb, mockHandler{}, stallTimeout, setOptions)
+}
+
+func startServerWithHandler(
+	tb testing.TB, handler Handler, stallTimeout time.Duration, setOptions func(_, _ string, socket syscall.RawConn) error,
+) func(testing.TB) connection {
 	nodes := nodetest.NewCluster(tb, 1, 1)
 	listener, err := (&net.ListenConfig{Control: setOptions}).Listen(tb.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
@@ -96,7 +102,7 @@ func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOption
 	var server errgroup.Group
 	server.Go(func() error {
 		return ServeListener(ctx, listener.(*net.TCPListener), Config{
-			Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: NewMetrics(prometheus.NewRegistry()),
+			Handler: handler, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: NewMetrics(prometheus.NewRegistry()),
 		})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -29,6 +30,9 @@ type session struct {
 	// tls is nil before the handshake.
 	tls         *tls.Conn
 	servedCount int
+	// downloads are those of the last response, until the next request begins.
+	downloads      []round.Download
+	downloadTimers []*time.Timer
 }
 
 // requestBuffers holds the buffers of one request and its response. An idle connection has none.
@@ -67,7 +71,12 @@ func (s *server) newSession(conn *poller.Conn) poller.Session {
 }
 
 // serveRequests answers requests until the connection is idle or ends.
-func (s *session) serveRequests() error {
+func (s *session) serveRequests() (err error) {
+	defer func() {
+		if err != nil {
+			s.endDownloads(len(s.downloads) > 0 && !errors.Is(err, errDone) && s.conn.HasUnacknowledgedOutput())
+		}
+	}()
 	if s.tls == nil {
 		if err := s.runHandshake(); err != nil {
 			return err
@@ -86,6 +95,7 @@ func (s *session) serveRequests() error {
 			return err
 		}
 		s.conn.MarkBusy()
+		s.endDownloads(false)
 		if err := s.serveRequest(buffers); err != nil {
 			return err
 		}
@@ -106,7 +116,9 @@ func (s *session) serveRequest(buffers *requestBuffers) error {
 	// A device that asks for the close does not know yet that it has a turn.
 	isNeeded := !buffers.header.ConnectionClose() || reply.HasAssignment && path == protocol.SessionPath
 	keepAlive := buffers.unreadSize >= 0 && isNeeded && keepsConnection(occupancy, &buffers.header)
+	s.watchDownloads(reply.Downloads)
 	if err := s.writeResponse(buffers, reply, refusal, keepAlive); err != nil {
+		s.endDownloads(true)
 		return err
 	}
 	if keepAlive {

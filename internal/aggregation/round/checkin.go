@@ -52,6 +52,7 @@ func (a *Aggregator) visitStudy(ctx context.Context, s *session, request *protoc
 	switch {
 	case outcome.Code == "":
 		outcome.Assignment = a.newAssignment(r, s, request, timeMs)
+		s.downloads = append(s.downloads, r.newDownload(request.Mandate, timeMs))
 	case !request.IsDue:
 		return outcome, nil
 	case outcome.Code == protocol.CodeUnavailable:

@@ -54,7 +54,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		Selected: consent.MarshalBitmap(r.selected),
 		Clipped:  consent.MarshalBitmap(r.clipped),
 		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
-		RecordCounts: r.listRecordCountsLocked(),
+		RecordCounts: r.listRecordCountsLocked(), UnfinishedTransfers: r.unfinishedTransfers.marshalMandates(), ArrivalCounts: slices.Clone(r.arrivalCounts[:]),
 	}
 	if !request.GetBitmapsOnly() {
 		contributors := roaring.AndNot(r.contributors, omitted)

@@ -31,7 +31,8 @@ type round struct {
 	// taskMutex is held while a task is encoded, which must not delay the consent stream.
 	taskMutex sync.Mutex
 	// statisticScales is nil until the first upload needs it. taskMutex guards it.
-	statisticScales []float64
+	statisticScales     []float64
+	unfinishedTransfers *transferSet
 
 	mu sync.Mutex
 	// closed is set by the first collection. The accepted set is final from then on.
@@ -45,6 +46,9 @@ type round struct {
 
 	// refused has, by code, the selected mandates of which an upload was refused.
 	refused map[protocol.RefusalCode]*roaring.Bitmap
+
+	// arrivalCounts has the number of updates that were accepted in each tenth of the round.
+	arrivalCounts [10]uint32
 
 	// updates has an entry for every accepted mandate.
 	updates      map[uint32]update
@@ -78,6 +82,7 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
 		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
+		unfinishedTransfers: new(transferSet),
 	}
 }
 
@@ -109,6 +114,7 @@ func (r *round) addUpdate(
 	}
 	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, indicatorShift, statisticMagnitude, digest}
 	r.contributors.Add(upload.Mandate)
+	r.countArrivalLocked(timeMs)
 	if isClipped {
 		r.clipped.Add(upload.Mandate)
 	}

@@ -12,6 +12,8 @@ type Reply struct {
 	// Parts may be shared by a cohort, and must not be modified.
 	Parts         [][]byte
 	HasAssignment bool
+	// Downloads has an element for each assignment.
+	Downloads []Download
 }
 
 // GetSize returns the size of the body.
@@ -33,6 +35,7 @@ type session struct {
 	isReplyFull bool
 	// takesOneToken is set for a device of version 2, which knows only one standby appointment before a turn.
 	takesOneToken bool
+	downloads     []Download
 }
 
 // startSession looks up nothing that depends on the key, because the device has not yet proven that it holds it.
@@ -71,7 +74,7 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 		isServed, isUnavailable = isServed || outcome.Code != protocol.CodeUnavailable, isUnavailable || outcome.Code == protocol.CodeUnavailable
 		outcome.Encodings = s.encodings
 		if part = outcome.AppendPrefix(part, len(task)); outcome.Assignment != nil {
-			reply, part = Reply{append(reply.Parts, part, task), true}, part[len(part):]
+			reply, part = Reply{append(reply.Parts, part, task), true, s.downloads}, part[len(part):]
 			s.isReplyFull = reply.GetSize() >= protocol.FullReplySize
 		}
 	}
@@ -115,5 +118,5 @@ func (a *Aggregator) CheckIn(ctx context.Context, body []byte) (Reply, *protocol
 		return Reply{}, convertOutcome(outcome)
 	}
 	assignment.Token, assignment.TimeMs, assignment.Appointment = s.token, timeMs, outcome.Appointment
-	return Reply{[][]byte{assignment.AppendPrefix(nil), task}, true}, nil
+	return Reply{[][]byte{assignment.AppendPrefix(nil), task}, true, s.downloads}, nil
 }

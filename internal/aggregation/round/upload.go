@@ -21,7 +21,10 @@ func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
-	_, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
+	r, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
+	if refusal == nil {
+		r.unfinishedTransfers.addMandate(upload.Mandate)
+	}
 	return a.recordUploadRefusal(&upload, refusal)
 }
 
@@ -45,6 +48,7 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	if refusal != nil {
 		return refusal
 	}
+	r.unfinishedTransfers.removeMandate(upload.Mandate)
 	upload.QueryKind = r.info.GetQuery().GetKind()
 	// The hash comes first, because it is slow enough to load the payload into the cache at no cost.
 	signed := upload.EncodeSignedMessage(a.config.Cluster, upload.HashPayload(payload.GetParts()))

@@ -24,7 +24,7 @@ func (s *server) registerMetrics(store *retention.Store) {
 	addGauge("retained_memory_bytes", "Memory that holds the updates of open rounds.", func() float64 {
 		return float64(store.GetUsedBytes())
 	})
-	addGauge("cohort_capacity_ratio", "Smallest fraction of a study's cohort that the aggregators have capacity for.", s.aggregator.GetCohortFraction)
+	addGauge("cohort_capacity_ratio", "Smallest fraction of a study's cohort that the aggregators have capacity for.", s.getCohortFraction)
 	addGauge("cpu_saturated", "1 if this aggregator's CPU was saturated in the last 30 s.", func() float64 {
 		cpu, _ := s.aggregator.GetMeter().GetLimits()
 		return convertSaturation(cpu)
@@ -34,6 +34,16 @@ func (s *server) registerMetrics(store *retention.Store) {
 		return convertSaturation(link)
 	})
 	addGauge("round_overdue_seconds", "Longest time for which a round has been past its deadline without ending.", s.getMaxOverdueSeconds)
+}
+
+func (s *server) getCohortFraction() float64 {
+	fraction := s.aggregator.GetCohortFraction()
+	for _, study := range s.view.ListLiveStudies() {
+		if limit := s.coordinator.GetReducedCohortSize(study); limit > 0 && study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+			fraction = min(fraction, float64(limit)/float64(study.GetConfig().GetCohortSize()))
+		}
+	}
+	return fraction
 }
 
 func convertSaturation(limit schedule.Limit) float64 {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -72,7 +73,11 @@ func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectReque
 }
 
 func (s peerService) GetProgress(_ context.Context, request *fedfencev1.GetProgressRequest) (*fedfencev1.GetProgressResponse, error) {
-	return s.aggregator.GetProgress(request), nil
+	response := s.aggregator.GetProgress(request)
+	if limit := s.coordinator.GetReducedCohortSize(s.view.GetStudy(request.GetStudyId())); limit > 0 {
+		response.CohortCapacity = min(cmp.Or(response.GetCohortCapacity(), limit), limit)
+	}
+	return response, nil
 }
 
 // isCallPermitted admits a ledger only to the counts, which it relays to a study's readers.

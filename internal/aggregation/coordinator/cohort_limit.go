@@ -1,0 +1,152 @@
+package coordinator
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+)
+
+const (
+	// targetArrivalFraction is the part of a limited round in which half of its updates should arrive.
+	targetArrivalFraction = 0.8
+	// minLimitGrowth also ends the limit of a study whose updates are late at any cohort size.
+	minLimitGrowth = 1.02
+	// maxSmallestRoundCount consecutive rounds may fail with the smallest cohort, while other studies reduce theirs.
+	maxSmallestRoundCount = 4
+	// maxLimitBackoffExponent bounds the doublings of the number of failed rounds that start a limit.
+	maxLimitBackoffExponent = 3
+	// maxLimitAge is the number of rounds that a limit outlasts if this coordinator does not end them.
+	maxLimitAge = 8
+)
+
+// roundOutcome describes the transfers of a closed round.
+type roundOutcome struct {
+	selectedCount, acceptedCount uint32
+	// unfinishedCount devices delivered no update after a late download or an incomplete upload. Dropouts are not among them.
+	unfinishedCount uint32
+	// medianArrivalFraction is the part of the round in which half of the updates arrived, rounded up to a tenth.
+	medianArrivalFraction float64
+	isQuery               bool
+}
+
+// cohortLimit reduces the cohort of one study whose rounds fail with unfinished transfers. Transfers share a link equally,
+// so beyond its capacity all are late. Devices' own slow links have the same symptom, and only a round with a smaller
+// cohort distinguishes the two. A study whose rounds publish never gets a limit. See journal/bugs/saturated-link-undetected-with-large-model.md.
+type cohortLimit struct {
+	// size is 0 without a limit.
+	size      float64
+	lastRound uint64
+	wasQuery  bool
+	// failureCount counts the consecutive overloaded rounds that failed without a limit, or with the smallest one.
+	failureCount int
+	// backoffExponent counts the consecutive limits that did not help.
+	backoffExponent int
+}
+
+// getSmallestCohortSize allows for the loss of a fifth of the selected devices.
+func getSmallestCohortSize(config *fedfencev1.RoundConfig) uint32 {
+	return max(config.GetMinContributorCount()*5/4, config.GetMinContributorCount()+1)
+}
+
+func (l cohortLimit) getCohortSize(config *fedfencev1.RoundConfig) uint32 {
+	if l.size == 0 {
+		return config.GetCohortSize()
+	}
+	return min(max(uint32(l.size), getSmallestCohortSize(config)), config.GetCohortSize())
+}
+
+// applyOutcome returns the limit for the next round.
+func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundOutcome) cohortLimit {
+	hasFailed := outcome.acceptedCount < config.GetMinContributorCount()
+	hasLostMost, isLate := 2*outcome.acceptedCount < outcome.selectedCount, outcome.medianArrivalFraction > targetArrivalFraction
+	isOverloaded := 5*outcome.unfinishedCount >= max(outcome.selectedCount, 1) && (hasFailed && (hasLostMost || isLate) || hasLostMost && isLate)
+	selectedCount, smallestSize := float64(outcome.selectedCount), float64(getSmallestCohortSize(config))
+	next := cohortLimit{size: l.size, wasQuery: outcome.isQuery, backoffExponent: l.backoffExponent}
+	switch {
+	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize):
+	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
+		next.failureCount = l.failureCount + 1
+	case !isOverloaded && outcome.isQuery && !l.wasQuery:
+		// A query's small uploads do not show what the link carries in a training round.
+	case !isOverloaded:
+		// Arrival times grow at most in proportion to the cohort, so this size does not overload the link.
+		next.size = max(l.size, smallestSize) * max(targetArrivalFraction/outcome.medianArrivalFraction, minLimitGrowth)
+		if !hasFailed && !hasLostMost {
+			next.backoffExponent = 0
+		}
+	case hasFailed && selectedCount <= smallestSize:
+		// If the losses do not depend on the cohort size, the same rate of success may suffice with a full cohort.
+		mayFullCohortPublish := float64(outcome.acceptedCount)/selectedCount*float64(config.GetCohortSize()) >= float64(config.GetMinContributorCount())
+		if next.failureCount = l.failureCount + 1; mayFullCohortPublish || next.failureCount == maxSmallestRoundCount {
+			next.size, next.failureCount, next.backoffExponent = 0, 0, min(l.backoffExponent+1, maxLimitBackoffExponent)
+		}
+	case hasFailed && hasLostMost:
+		next.size = max(selectedCount/2, smallestSize)
+	default:
+		next.size = max(selectedCount*targetArrivalFraction, smallestSize)
+	}
+	if next.size >= float64(config.GetCohortSize()) {
+		next.size = 0
+	}
+	return next
+}
+
+func (c *collection) getOutcome() roundOutcome {
+	counts, _ := c.countMandates(roaring.New())
+	unfinished, accepted := roaring.New(), roaring.New()
+	var arrivalCounts [10]uint32
+	var arrivalCount uint32
+	for _, p := range c.partials {
+		if mandates, err := consent.ParseBitmap(p.response.GetUnfinishedTransfers()); err == nil {
+			unfinished.Or(mandates)
+		}
+		accepted.Or(p.accepted)
+		for index, count := range p.response.GetArrivalCounts() {
+			arrivalCounts[min(index, len(arrivalCounts)-1)] += count
+			arrivalCount += count
+		}
+	}
+	medianIndex := 0
+	for earlierCount := arrivalCounts[0]; 2*earlierCount < arrivalCount; earlierCount += arrivalCounts[medianIndex] {
+		medianIndex++
+	}
+	return roundOutcome{
+		selectedCount: counts.GetSelected(), acceptedCount: counts.GetAccepted(), unfinishedCount: uint32(roaring.AndNot(unfinished, accepted).GetCardinality()),
+		medianArrivalFraction: float64(medianIndex+1) / float64(len(arrivalCounts)), isQuery: c.study.GetLastRound().GetQuery() != nil,
+	}
+}
+
+// updateCohortLimit must be called once for a round, after its end.
+func (p *publication) updateCohortLimit() {
+	outcome, config := p.collection.getOutcome(), p.study.GetConfig()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	previous := p.getCohortLimitLocked(p.study)
+	// The quota exceeds the cohort size by 0.5%, which must not count as a larger cohort.
+	outcome.selectedCount = min(outcome.selectedCount, previous.getCohortSize(config))
+	next := previous.applyOutcome(config, outcome)
+	next.lastRound = p.round.GetNumber()
+	if p.cohortLimits[p.studyID] = next; next.getCohortSize(config) != previous.getCohortSize(config) {
+		p.config.Logger.Info("cohort limit changed", "study_id", p.studyID, "round", next.lastRound, "cohort_size", next.getCohortSize(config),
+			"selected_count", outcome.selectedCount, "accepted_count", outcome.acceptedCount, "unfinished_transfer_count", outcome.unfinishedCount)
+	}
+}
+
+func (c *Coordinator) getCohortLimitLocked(study *fedfencev1.Study) cohortLimit {
+	if limit := c.cohortLimits[study.GetId()]; study.GetLastRound().GetNumber() <= limit.lastRound+maxLimitAge {
+		return limit
+	}
+	return cohortLimit{}
+}
+
+// GetReducedCohortSize returns the size to which this coordinator limits the study's cohort, or 0 without a limit.
+func (c *Coordinator) GetReducedCohortSize(study *fedfencev1.Study) uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	size := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
+	if study.GetCoordinator() != c.config.Name || size == study.GetConfig().GetCohortSize() {
+		return 0
+	}
+	return size
+}

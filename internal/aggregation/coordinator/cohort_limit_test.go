@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+const linkCohortSize, linkMinContributorCount = 100, 20
+
+// linkEnvironment is one aggregator whose selected devices share a link equally, so their transfers end at the same time.
+type linkEnvironment struct {
+	*stormEnvironment
+	driver *Driver
+	random *rand.Rand
+	study  *fedfencev1.Study
+	// linkCapacity is the number of transfers that the link carries in a round.
+	linkCapacity                        int
+	dropoutFraction, slowDeviceFraction float64
+}
+
+func newLinkEnvironment(t *testing.T, linkCapacity int) *linkEnvironment {
+	parent, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
+	require.NoError(t, err)
+	e := &linkEnvironment{stormEnvironment: &stormEnvironment{t: t, parent: parent}, random: rand.New(rand.NewPCG(1, 1)), linkCapacity: linkCapacity}
+	e.driver, e.study = e.newDriver(), &fedfencev1.Study{
+		Id: 1, Coordinator: "only", ParameterCount: 1, LastRound: new(fedfencev1.Round),
+		Config: &fedfencev1.RoundConfig{DurationMs: 10_000, CohortSize: linkCohortSize, MinContributorCount: linkMinContributorCount, ClipNorm: 1},
+	}
+	e.driver.config.Environment = e
+	return e
+}
+
+func (e *linkEnvironment) CollectShares(context.Context, []CollectCall) []*fedfencev1.CollectResponse {
+	selectedCount, accepted, unfinished := int(e.driver.quotas[1].cohortSize), roaring.New(), roaring.New()
+	for mandate := range selectedCount {
+		if selectedCount >= e.linkCapacity || e.random.Float64() < e.slowDeviceFraction {
+			unfinished.AddInt(mandate)
+		} else if e.random.Float64() >= e.dropoutFraction {
+			accepted.AddInt(mandate)
+		}
+	}
+	arrivalCounts := make([]uint32, 10)
+	arrivalCounts[min(10*selectedCount/e.linkCapacity, 9)] = uint32(accepted.GetCardinality())
+	return []*fedfencev1.CollectResponse{{
+		Selected: consent.MarshalBitmap(roaring.FlipInt(roaring.New(), 0, selectedCount)), Accepted: consent.MarshalBitmap(accepted),
+		Contributors: consent.MarshalBitmap(accepted), TotalWeight: accepted.GetCardinality(), PackedSum: tensor.Sum{0}.PackValues(),
+		UnfinishedTransfers: consent.MarshalBitmap(unfinished), ArrivalCounts: arrivalCounts,
+	}}
+}
+
+func (e *linkEnvironment) runRounds(roundCount int) (cohortSizes []int, publishedCount int) {
+	for range roundCount {
+		e.driver.startQuota(e.study, e.study.LastRound.Number+1)
+		e.study.LastRound.Number++
+		cohortSizes = append(cohortSizes, int(e.driver.quotas[1].cohortSize))
+		require.NoError(e.t, e.driver.finishRound(e.t.Context(), e.study))
+		if e.published != nil {
+			publishedCount++
+		}
+	}
+	return cohortSizes, publishedCount
+}
+
+func TestCohortShrinksToASaturatedLinkAndRecovers(t *testing.T) {
+	for _, test := range []struct {
+		linkCapacity    int
+		dropoutFraction float64
+	}{{90, 0}, {50, 0}, {50, 0.3}, {33, 0}} {
+		e := newLinkEnvironment(t, test.linkCapacity)
+		e.dropoutFraction = test.dropoutFraction
+		e.runRounds(4)
+		cohortSizes, publishedCount := e.runRounds(200)
+		require.GreaterOrEqual(t, publishedCount, 170, "%+v", test)
+		require.GreaterOrEqual(t, slices.Sorted(slices.Values(cohortSizes))[100], test.linkCapacity*3/4, "%+v", test)
+		require.NotZero(t, e.driver.GetReducedCohortSize(e.study))
+		require.Zero(t, e.driver.GetReducedCohortSize(&fedfencev1.Study{Id: 2, Coordinator: "only", Config: e.study.GetConfig()}))
+
+		e.linkCapacity = 4 * linkCohortSize
+		cohortSizes, _ = e.runRounds(2)
+		require.Equal(t, linkCohortSize, cohortSizes[1], "%+v", test)
+	}
+}
+
+func TestDropoutsAndSlowDevicesOfAPublishingStudyShrinkNoCohort(t *testing.T) {
+	for _, fractions := range [][2]float64{{1, 0}, {0.8, 0}, {0, 0.6}, {0.3, 0.3}} {
+		e := newLinkEnvironment(t, 4*linkCohortSize)
+		e.dropoutFraction, e.slowDeviceFraction = fractions[0], fractions[1]
+		cohortSizes, _ := e.runRounds(100)
+		require.Equal(t, linkCohortSize, slices.Min(cohortSizes), "dropout and slow fractions %v", fractions)
+	}
+}
+
+// A full cohort reaches the minimum in 54% of the rounds.
+func TestLimitThatDoesNotHelpIsRemovedAndRarelyRetried(t *testing.T) {
+	e := newLinkEnvironment(t, 4*linkCohortSize)
+	e.slowDeviceFraction = 0.8
+	cohortSizes, _ := e.runRounds(1000)
+	require.Less(t, len(slices.DeleteFunc(cohortSizes, func(size int) bool { return size == linkCohortSize })), 20)
+}
+
+func TestQueryDoesNotRaiseTheLimitOfTrainingRounds(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: linkMinContributorCount}
+	query := roundOutcome{selectedCount: 30, acceptedCount: 30, medianArrivalFraction: 0.1, isQuery: true}
+	limit := cohortLimit{size: 30}.applyOutcome(config, query)
+	require.EqualValues(t, 30, limit.getCohortSize(config))
+	require.EqualValues(t, linkCohortSize, limit.applyOutcome(config, query).getCohortSize(config), "a paused study runs only queries")
+}
