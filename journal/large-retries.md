@@ -51,6 +51,8 @@ A transfer of a model between nodes used to have a fixed timeout, 2 minutes betw
 
 ## Limit
 
+The late hold was later replaced by [a renewed one](bugs/slow-retry-starves-publication.md). The rest of this section describes the late hold.
+
 The sum of updates without privacy has more bits, so their retry at the largest size exceeds a second. Progress is then a matter of chance: an attempt succeeds
 if no contributor revokes before its staging begins. In a trial with random payloads, which the checker cannot regenerate, 80 devices and rounds of 60 s,
 all three rounds were published, after at most 6.6 s. Two of them missed the 3 s that such a round allows. The longest revocation took 0.73 s.

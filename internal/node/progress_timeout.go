@@ -21,6 +21,9 @@ func WithProgressTimeout(ctx context.Context, timeout time.Duration) (context.Co
 	}
 }
 
+// RecordProgress restarts the timeout of a context of WithProgressTimeout.
+func RecordProgress(ctx context.Context) { ctx.Value(progressKey{}).(func())() }
+
 // ProgressClient is a Connect HTTP client that reports progress to WithProgressTimeout.
 type ProgressClient struct{ Client *http.Client }
 

@@ -1101,8 +1101,10 @@ type GetProgressResponse struct {
 	Refused  []*RefusedUploads      `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
 	// As in GetRoundProgressResponse.
 	CohortCapacity uint32 `protobuf:"varint,40,opt,name=cohort_capacity,json=cohortCapacity,proto3" json:"cohort_capacity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of subtractions of an update so far. It shows the progress of a Collect call.
+	SubtractionCount uint64 `protobuf:"varint,41,opt,name=subtraction_count,json=subtractionCount,proto3" json:"subtraction_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetProgressResponse) Reset() {
@@ -1166,6 +1168,13 @@ func (x *GetProgressResponse) GetRefused() []*RefusedUploads {
 func (x *GetProgressResponse) GetCohortCapacity() uint32 {
 	if x != nil {
 		return x.CohortCapacity
+	}
+	return 0
+}
+
+func (x *GetProgressResponse) GetSubtractionCount() uint64 {
+	if x != nil {
+		return x.SubtractionCount
 	}
 	return 0
 }
@@ -1271,13 +1280,14 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
 	"\x12GetProgressRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xc9\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xf6\x01\n" +
 	"\x13GetProgressResponse\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x03 \x01(\fR\bexcluded\x125\n" +
 	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12'\n" +
-	"\x0fcohort_capacity\x18( \x01(\rR\x0ecohortCapacity2\xa7\x03\n" +
+	"\x0fcohort_capacity\x18( \x01(\rR\x0ecohortCapacity\x12+\n" +
+	"\x11subtraction_count\x18) \x01(\x04R\x10subtractionCount2\xa7\x03\n" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
 	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12S\n" +

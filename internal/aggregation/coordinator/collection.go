@@ -199,7 +199,8 @@ func (c *collection) getTimeout(p partialAggregate, subtractedCount uint64, bitm
 	if !p.peer.IsReady() && p.response == nil {
 		timeout = silentCollectTimeout
 	}
-	if bitmapsOnly {
+	// A ready aggregator sends even its bitmaps only after the subtraction that is in progress.
+	if bitmapsOnly && !p.peer.IsReady() {
 		return timeout
 	}
 	for weight, count := range p.response.GetWeightCounts() {

@@ -41,6 +41,8 @@ type Environment interface {
 	// CommitCommand gives the command a new request ID and proposes it.
 	CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error)
 	RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error)
+	// RenewHold repeats RequestHold every HoldRenewalInterval until stop is called, and ignores the responses.
+	RenewHold(ctx context.Context, request *fedfencev1.HoldRequest) (stop func())
 	// FetchParentModel returns the model whose hash is round.ParentModelHash.
 	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
 	// StageModel sends the request to every replica, and returns once a majority of voters has fsynced it.

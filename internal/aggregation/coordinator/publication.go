@@ -23,14 +23,16 @@ const (
 	abortDelayMs = 3_000
 	// publicationReserveMs is the end of the publication window, which is left for publishing the shares that have arrived.
 	publicationReserveMs = 5_000
-	// maxAttemptCount bounds the Publish entries of one step.
-	maxAttemptCount = 8
+	// maxAttemptCount bounds the Publish entries of one step. The next step collects and stages whole sums again.
+	maxAttemptCount = 32
+	// minAttemptCount attempts are made even past the publication deadline.
+	minAttemptCount = 8
 	minHoldTimeout  = 50 * time.Millisecond
 	maxHoldTimeout  = consent.MaxHoldTimeoutMs * time.Millisecond
 )
 
-// errCandidateObsolete ends an attempt whose Publish the ledger would reject.
-var errCandidateObsolete = errors.New("a contributor's mandate ended while the model was computed")
+// HoldRenewalInterval lets each held write wait for about nine tenths of the longest hold.
+const HoldRenewalInterval = maxHoldTimeout / 10
 
 // publication is one run at ending a closed round.
 //
@@ -51,8 +53,8 @@ type publication struct {
 	parent       *tensor.Parent
 	aggregate    *aggregate
 	attemptCount uint32
-	// holdsLate is set once a retry has outlasted the longest hold. The hold then begins just before staging.
-	holdsLate bool
+	// stopHoldRenewal is never nil, and may be called repeatedly.
+	stopHoldRenewal func()
 	// holders have staged the last candidate, and the summands of its derivation.
 	holders       []*fedfencev1.ModelHolder
 	summandHashes [][]byte
@@ -68,7 +70,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		}
 	}()
 	p := &publication{
-		Driver: d, study: study, round: study.GetLastRound(),
+		Driver: d, study: study, round: study.GetLastRound(), stopHoldRenewal: func() {},
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence().RestrictToCoordinator(d.config.Name)),
 	}
 	if p.isOverdue() {
@@ -99,21 +101,16 @@ func (p *publication) repeatAttempts(ctx context.Context) error {
 	for {
 		startedAt := p.config.Environment.ReadClock()
 		manifest, err := p.attemptPublish(ctx)
+		p.stopHoldRenewal()
 		attemptTime := p.config.Environment.ReadClock().Sub(startedAt)
 		p.config.Logger.Debug("publication attempt ended", "study_id", p.studyID, "round", p.round.GetNumber(), "duration", attemptTime, "error", err)
-		if errors.Is(err, errCandidateObsolete) && !p.isOverdue() {
-			continue
-		}
 		var rejection rejectionError
 		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
-			p.attemptCount == maxAttemptCount {
+			p.attemptCount == maxAttemptCount || p.attemptCount >= minAttemptCount && p.isOverdue() {
 			return err
 		}
 		if err := p.addUncoveredMandates(rejection.GetUncovered()); err != nil {
 			return err
-		}
-		if p.holdsLate = p.attemptCount > 1 && attemptTime > maxHoldTimeout; p.holdsLate {
-			continue
 		}
 		if err := p.requestHold(ctx, manifest, attemptTime); err != nil {
 			return err
@@ -175,18 +172,11 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
 	modelHash := sha256.Sum256(model)
-	if p.holdsLate {
-		if err := p.requestHold(ctx, result.manifest, maxHoldTimeout); err != nil {
-			return nil, err
-		}
-		if result.manifest.Intersects(p.collection.uncovered) {
-			return nil, errCandidateObsolete
-		}
-	}
 	holders, err := p.stageModel(ctx, model, modelHash[:])
 	if err != nil {
 		return nil, err
 	}
+	p.stopHoldRenewal() // A renewal after Publish would delay writes for nothing.
 	p.attemptCount++
 	counts.PublishAttempts = p.attemptCount
 	clippedShare := p.measureClippedShare()
@@ -211,17 +201,23 @@ func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
 }
 
 // requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
+// After a retry that outlasted the longest hold, it renews the hold. A held write keeps its deadline,
+// so the attempt is then rejected only for a revocation that has arrived about a second before Publish.
 func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
 	timeout := min(minHoldTimeout<<(p.attemptCount-1)+2*attemptTime, maxHoldTimeout)
-	response, err := p.config.Environment.RequestHold(ctx, &fedfencev1.HoldRequest{
+	request := &fedfencev1.HoldRequest{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
 		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
-	})
+	}
+	response, err := p.config.Environment.RequestHold(ctx, request)
 	if err != nil {
 		return fmt.Errorf("hold: %w", err)
 	}
 	if response.GetRejection() != nil {
 		return rejectionError{response.GetRejection()}
+	}
+	if p.attemptCount > 1 && attemptTime > maxHoldTimeout {
+		p.stopHoldRenewal = p.config.Environment.RenewHold(ctx, request)
 	}
 	return p.addUncoveredMandates(response.GetUncovered())
 }

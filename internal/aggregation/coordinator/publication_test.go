@@ -21,26 +21,37 @@ import (
 
 const stormParameterCount, stormMandateCount = maxWholeModelBytes / 4, 100
 
-// stormEnvironment is a ledger and one aggregator on a virtual clock. The patient of
-// mandate i revokes after i+1 seconds. Every update is one step in each parameter.
+// stormEnvironment is a ledger and one aggregator on a virtual clock. Every update is one step in each parameter.
 type stormEnvironment struct {
 	Environment
 	t      *testing.T
 	parent []byte
 	// stagingTime is for the bytes of a whole model.
-	collectTime, stagingTime time.Duration
-	now, holdStart, holdEnd  time.Duration
-	stagedSum                tensor.Sum
-	derivation               *fedfencev1.ModelDerivation
-	published                *fedfencev1.Publish
+	collectTime, stagingTime    time.Duration
+	now, holdStart, holdTimeout time.Duration
+	renewsHold                  bool
+	// revocationTimes is indexed by mandate.
+	revocationTimes []time.Duration
+	stagedSum       tensor.Sum
+	derivation      *fedfencev1.ModelDerivation
+	published       *fedfencev1.Publish
 }
 
 func (e *stormEnvironment) listRevoked() *roaring.Bitmap {
-	appliedUntil, revoked := e.now, roaring.New()
-	if e.now < e.holdEnd {
-		appliedUntil = e.holdStart
+	revoked := roaring.New()
+	for mandate, arrivalTime := range e.revocationTimes {
+		applyTime := arrivalTime
+		if arrivalTime > e.holdStart && e.holdTimeout > 0 {
+			renewalTime := e.holdStart
+			if e.renewsHold {
+				renewalTime += (arrivalTime - e.holdStart).Truncate(HoldRenewalInterval)
+			}
+			applyTime = max(arrivalTime, renewalTime+e.holdTimeout)
+		}
+		if applyTime <= e.now {
+			revoked.AddInt(mandate)
+		}
 	}
-	revoked.AddRange(0, uint64(appliedUntil/time.Second))
 	return revoked
 }
 
@@ -79,16 +90,19 @@ func (e *stormEnvironment) StageModel(_ context.Context, request *fedfencev1.Sta
 }
 
 func (e *stormEnvironment) RequestHold(_ context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
-	// A write that is already held keeps its deadline.
-	if e.listRevoked().GetCardinality() == uint64(e.now/time.Second) {
-		e.holdStart, e.holdEnd = e.now, e.now+time.Duration(request.GetTimeoutMs())*time.Millisecond
-	}
+	require.LessOrEqual(e.t, request.GetTimeoutMs(), uint32(consent.MaxHoldTimeoutMs))
+	e.holdStart, e.holdTimeout = e.now, time.Duration(request.GetTimeoutMs())*time.Millisecond
 	return &fedfencev1.HoldResponse{Uncovered: consent.MarshalBitmap(e.listRevoked())}, nil
+}
+
+func (e *stormEnvironment) RenewHold(context.Context, *fedfencev1.HoldRequest) (stop func()) {
+	e.renewsHold = true
+	return func() {}
 }
 
 func (e *stormEnvironment) CommitCommand(_ context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
 	uncovered := roaring.And(e.parseBitmap(command.GetPublish().GetManifest()), e.listRevoked())
-	if e.holdEnd = 0; uncovered.IsEmpty() {
+	if e.holdTimeout, e.renewsHold = 0, false; uncovered.IsEmpty() {
 		e.published = command.GetPublish()
 		return &fedfencev1.CommitResponse{}, nil
 	}
@@ -132,9 +146,17 @@ func TestModelAndDerivationDivideByTheContributorEstimate(t *testing.T) {
 func TestLargeModelIsPublishedAtOneRevocationPerSecond(t *testing.T) {
 	parent, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{stormParameterCount}}}, make([]float32, stormParameterCount), nil)
 	require.NoError(t, err)
-	for name, collectTime := range map[string]time.Duration{"retry within a hold": 100 * time.Millisecond, "retry beyond a hold": 850 * time.Millisecond} {
+	for name, test := range map[string]struct{ collectTime, revocationInterval time.Duration }{
+		"retry within a hold":       {100 * time.Millisecond, time.Second},
+		"retry beyond a hold":       {850 * time.Millisecond, time.Second},
+		"collection beyond a hold":  {1100 * time.Millisecond, time.Second},
+		"more frequent revocations": {850 * time.Millisecond, 600 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
-			e := &stormEnvironment{t: t, parent: parent, collectTime: collectTime, stagingTime: 10 * time.Second, stagedSum: make(tensor.Sum, stormParameterCount)}
+			e := &stormEnvironment{t: t, parent: parent, collectTime: test.collectTime, stagingTime: 10 * time.Second, stagedSum: make(tensor.Sum, stormParameterCount)}
+			for mandate := range stormMandateCount {
+				e.revocationTimes = append(e.revocationTimes, time.Duration(mandate+1)*test.revocationInterval)
+			}
 			driver := e.newDriver()
 			require.NoError(t, driver.finishRound(t.Context(), &fedfencev1.Study{
 				Id: 1, ParameterCount: stormParameterCount, LastRound: &fedfencev1.Round{Number: 1, Terms: &fedfencev1.Terms{Document: []byte("terms")}},

@@ -3,8 +3,8 @@
 //
 // The invariant of a round is that its sum and total weight are those of exactly
 // its contributors. Everything that changes one of the three changes all of them
-// under the round's lock, and a round in which a subtraction fails answers no
-// collection.
+// under the round's lock, or queues the change of the sum until that is read. A
+// round in which a subtraction fails answers no collection.
 //
 // The package starts no goroutines and performs no network I/O. It calls its
 // Environment without holding a lock, so a simulation can suspend it there.
@@ -51,6 +51,8 @@ type Config struct {
 	View          *view.View
 	Retention     *retention.Store
 	Environment   Environment
+	// RunInBackground, unless nil, starts the subtractions of ApplyChanges, so that they do not delay the consent stream.
+	RunInBackground func(func())
 }
 
 // Aggregator is safe for concurrent use.
@@ -99,7 +101,7 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 	}
 	for _, mandate := range message.GetEnded() {
 		if r := a.getRound(mandate.GetStudyId()); r != nil {
-			r.excludeUpdate(mandate.GetIndex())
+			a.excludeUpdate(r, mandate.GetIndex())
 		}
 	}
 	a.updateCoverage(message)

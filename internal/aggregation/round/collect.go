@@ -42,6 +42,8 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	}
 	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
 
+	r.subtractionMutex.Lock()
+	defer r.subtractionMutex.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed = true
@@ -100,7 +102,7 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base
 			return
 		}
 		sum, capped = r.format.NewSum(), nil
-	} else if !removed.IsEmpty() || len(capped) > 0 {
+	} else if r.subtractExcludedUpdates(); !removed.IsEmpty() || len(capped) > 0 {
 		sum = slices.Clone(sum)
 	}
 	for mandate := range roaring.Values(removed) {

@@ -20,10 +20,16 @@ func TestRepliesAlwaysAddUpToTheirContributors(t *testing.T) {
 		for mandate, weight := range weights {
 			require.Nil(r, f.sendScaledUpload(uint32(mandate), weight, int16(1+100*mandate), 4))
 		}
+		var tasks []func()
+		f.config.RunInBackground = func(task func()) { tasks = append(tasks, task) }
 		sum, request := make(tensor.Sum, f.parameterCount), &fedfencev1.CollectRequest{StudyId: 1, Round: 2, AcceptsPackedSum: true}
 		for range 5 {
 			if rapid.Bool().Draw(r, "revokes") {
 				f.revokeMandate(drawMandate.Draw(r, "revoked"))
+			}
+			if len(tasks) > 0 && rapid.Bool().Draw(r, "runs_background_task") {
+				tasks[0]()
+				tasks = tasks[1:]
 			}
 			if rapid.Bool().Draw(r, "changes_cap") {
 				request.WeightCap, request.BaseContributors = rapid.SampledFrom([]uint32{2, 32, 0}).Draw(r, "cap"), nil

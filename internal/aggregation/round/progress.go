@@ -21,7 +21,7 @@ func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfen
 	defer r.mu.Unlock()
 	return &fedfencev1.GetProgressResponse{
 		Selected: consent.MarshalBitmap(r.selected), Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
-		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(), CohortCapacity: capacity,
+		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(), CohortCapacity: capacity, SubtractionCount: r.subtractionCount,
 	}
 }
 

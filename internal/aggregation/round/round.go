@@ -33,6 +33,9 @@ type round struct {
 	// statisticScales is nil until the first upload needs it. taskMutex guards it.
 	statisticScales     []float64
 	unfinishedTransfers *transferSet
+	exclusions          exclusionQueue
+	// subtractionMutex serializes collections and exclusions, which release mu between subtractions. It is locked before mu.
+	subtractionMutex sync.Mutex
 
 	mu sync.Mutex
 	// closed is set by the first collection. The accepted set is final from then on.
@@ -60,6 +63,9 @@ type round struct {
 	// pending are updates in the log that count as part of sum, and are added before it is read.
 	pending     []tensor.WeightedUpdate
 	totalWeight uint64
+	// unsubtracted are excluded mandates whose updates are subtracted before sum is read.
+	unsubtracted     []uint32
+	subtractionCount uint64
 	// failure is the cause of a subtraction that could not be done, or of the round's end.
 	failure error
 }
@@ -130,34 +136,6 @@ func (r *round) addPendingUpdates() {
 	r.format.AddBatch(r.sum, r.pending)
 	clear(r.pending)
 	r.pending = r.pending[:0]
-}
-
-// excludeUpdate removes a mandate's update from the round for good, if it has one.
-func (r *round) excludeUpdate(mandate uint32) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.excludeUpdateLocked(mandate)
-}
-
-func (r *round) excludeUpdateLocked(mandate uint32) {
-	if r.contributors.CheckedRemove(mandate) {
-		r.excluded.Add(mandate)
-		weight := r.updates[mandate].weight
-		r.subtractUpdate(r.sum, mandate, weight)
-		r.totalWeight -= uint64(weight)
-	}
-}
-
-// subtractUpdate subtracts weight times a retained update from sum. If the update cannot be read, the round fails.
-func (r *round) subtractUpdate(sum tensor.Sum, mandate, weight uint32) {
-	if r.failure != nil {
-		return
-	}
-	retained := r.updates[mandate]
-	var parts [][]byte
-	if parts, r.failure = r.log.ReadEntry(retained.entry); r.failure == nil {
-		r.format.AddParts(sum, parts, retained.scaleExponent, -int64(weight))
-	}
 }
 
 func (r *round) isClosed() bool {

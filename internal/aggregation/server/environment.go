@@ -13,6 +13,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -23,6 +24,8 @@ const (
 	// quotaTimeout is below a device's request timeout of 1 s, and above returnQuotaTimeout.
 	quotaTimeout       = 600 * time.Millisecond
 	returnQuotaTimeout = 300 * time.Millisecond
+	// subtractionPollInterval is a quarter of the shortest timeout of a collection from a ready aggregator.
+	subtractionPollInterval = 250 * time.Millisecond
 )
 
 // environment implements aggregator.Environment and coordinator.Environment over the network.
@@ -107,6 +110,16 @@ func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldR
 	return replica.rounds.Hold(ctx, request)
 }
 
+func (e *environment) RenewHold(ctx context.Context, request *fedfencev1.HoldRequest) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for timeutil.Sleep(ctx, coordinator.HoldRenewalInterval) == nil {
+			_, _ = e.RequestHold(ctx, request) // Without the hold, Publish may only be rejected.
+		}
+	}()
+	return stop
+}
+
 func (e *environment) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	response, err, _ := e.flights.Do(fmt.Sprint("quota ", request.GetStudyId(), request.GetRound()), func() (any, error) {
 		name := e.view.GetStudy(request.GetStudyId()).GetCoordinator()
@@ -154,9 +167,10 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 			}
 			ctx, cancel := context.WithTimeout(ctx, call.MaxDuration)
 			defer cancel()
-			ctx, stop := node.WithProgressTimeout(ctx, call.Timeout)
+			collectContext, stop := node.WithProgressTimeout(ctx, call.Timeout)
 			defer stop()
-			response, err := e.peers.getClient(call.Peer).Collect(ctx, call.Request)
+			go e.watchSubtractions(ctx, call, func() { node.RecordProgress(collectContext) })
+			response, err := e.peers.getClient(call.Peer).Collect(collectContext, call.Request)
 			if err != nil && call.Peer.IsReady() {
 				e.config.Logger.Warn("aggregator left out of a round", "aggregator", call.Peer.Name,
 					"study_id", call.Request.GetStudyId(), "round", call.Request.GetRound(), "error", err)
@@ -166,4 +180,15 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 	}
 	running.Wait()
 	return responses
+}
+
+// watchSubtractions counts a peer's subtractions as progress of call, until ctx ends. On a slow disk they outlast any fixed timeout.
+func (e *environment) watchSubtractions(ctx context.Context, call coordinator.CollectCall, recordProgress func()) {
+	request := &fedfencev1.GetProgressRequest{StudyId: call.Request.GetStudyId(), Round: call.Request.GetRound()}
+	for subtractionCount := uint64(0); timeutil.Sleep(ctx, subtractionPollInterval) == nil; {
+		if progress, _ := e.peers.getClient(call.Peer).GetProgress(ctx, request); progress.GetSubtractionCount() > subtractionCount {
+			subtractionCount = progress.GetSubtractionCount()
+			recordProgress()
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,36 @@ func TestCollectionEndsOnlyWithoutProgressOrAtItsDeadline(t *testing.T) {
 			}})
 			require.Equal(t, expected.isCollected, responses[0] != nil)
 			require.Equal(t, expected.duration, time.Since(startTime))
+		})
+	}
+}
+
+// subtractingPeer subtracts two updates per second until stallTime, and answers Collect after 10 s.
+type subtractingPeer struct {
+	startTime time.Time
+	stallTime time.Duration
+}
+
+func (p subtractingPeer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/GetProgress") {
+		subtractionCount := 2 * min(time.Since(p.startTime), p.stallTime).Seconds()
+		return slowPeer{response: &fedfencev1.GetProgressResponse{SubtractionCount: uint64(subtractionCount)}}.RoundTrip(request)
+	}
+	if err := timeutil.Sleep(request.Context(), 10*time.Second); err != nil {
+		return nil, err
+	}
+	return slowPeer{response: &fedfencev1.CollectResponse{TotalWeight: 1}}.RoundTrip(request)
+}
+
+func TestCollectionWaitsWhileAPeerSubtractsUpdates(t *testing.T) {
+	s := newServer(nodetest.NewCluster(t, 1, 1).Aggregators[0], nil, new(stateFiles))
+	for stallTime, isCollected := range map[time.Duration]bool{time.Hour: true, 5 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s.peers.httpClient.Transport = subtractingPeer{time.Now(), stallTime}
+			responses := s.environment.CollectShares(t.Context(), []coordinator.CollectCall{{
+				Peer: view.Peer{Name: "peer", PeerAddress: "peer"}, Request: new(fedfencev1.CollectRequest), Timeout: time.Second, MaxDuration: 25 * time.Second,
+			}})
+			require.Equal(t, isCollected, responses[0] != nil, "stall after %v", stallTime)
 		})
 	}
 }

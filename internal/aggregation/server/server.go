@@ -69,7 +69,7 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 	s.aggregator = round.New(round.Config{
 		Name: config.Name, Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
 		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart,
-		View: s.view, Retention: store, Environment: savingEnvironment{s.environment},
+		View: s.view, Retention: store, Environment: savingEnvironment{s.environment}, RunInBackground: func(task func()) { go task() },
 	})
 	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: s.environment, Logger: config.Logger})
 	s.bookingSync = s.aggregator.NewBookingSync(config.Name, s.coordinator.ListGrantedLimits)

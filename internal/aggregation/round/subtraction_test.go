@@ -1,0 +1,44 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+func TestConsentStreamDoesNotWaitForASubtraction(t *testing.T) {
+	f := newSmallFixture(t)
+	f.config.RunInBackground = func(task func()) { go task() }
+	require.Nil(t, f.sendUpload(f.newUpload(0, 1, 1)))
+	r, results := f.getRound(1), make(chan error, 1)
+	r.mu.Lock()
+	go func() {
+		results <- f.ApplyChanges(&fedfencev1.FollowResponse{Position: new(f.position + 1), Ended: []*fedfencev1.MandateRef{{StudyId: 1}}})
+	}()
+	require.Eventually(t, func() bool { return len(results) > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, <-results)
+	r.mu.Unlock()
+	require.Eventually(t, func() bool { return f.getSubtractionCount() == 1 }, time.Minute, time.Millisecond)
+}
+
+func (f *fixture) getSubtractionCount() uint64 {
+	return f.GetProgress(&fedfencev1.GetProgressRequest{StudyId: 1, Round: 1}).GetSubtractionCount()
+}
+
+func TestQueuedSubtractionsDelayOnlyTheSum(t *testing.T) {
+	f := newSmallFixture(t)
+	f.config.RunInBackground = func(func()) {}
+	require.Nil(t, f.sendUpload(f.newUpload(0, 1, 1)))
+	require.Nil(t, f.sendUpload(f.newUpload(1, 1, 10)))
+	f.revokeMandate(0)
+	_, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 1, BitmapsOnly: true})
+	require.NoError(t, err)
+	require.Zero(t, f.getSubtractionCount())
+	response, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 1})
+	require.NoError(t, err)
+	require.Equal(t, tensor.Sum{10, 10, 10, 10}.AppendEncoding(nil), response.GetSum())
+}
