@@ -9,6 +9,8 @@ type Network struct {
 	LossProbability    float64
 	// A duplicate arrives up to maxDuplicateDelay late.
 	DuplicateProbability float64
+	// NodeDelays has, by name, a further delay for each message to or from that process.
+	NodeDelays map[string]time.Duration
 
 	blocked map[link]bool
 }
@@ -49,7 +51,7 @@ func (c *Cluster) TransmitMessage(from, to string, deliver func()) {
 	if n.blocked[link{from, to}] || c.Random.Float64() < n.LossProbability {
 		return
 	}
-	c.ScheduleAction(n.MinDelay+c.DrawDuration(n.MaxDelay), deliver)
+	c.ScheduleAction(n.MinDelay+n.NodeDelays[from]+n.NodeDelays[to]+c.DrawDuration(n.MaxDelay), deliver)
 	if c.Random.Float64() < n.DuplicateProbability {
 		c.ScheduleAction(n.MinDelay+c.DrawDuration(maxDuplicateDelay), deliver)
 	}
