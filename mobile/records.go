@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -63,8 +65,8 @@ func (r *Records) listRecords() [][]string {
 	return slices.Collect(slices.Chunk(r.cells, len(r.columns)))
 }
 
-// readEligibleRecords returns the records that meet criteria, with the given columns and those of criteria.
-func readEligibleRecords(source RecordSource, study uint32, columns []string, criteria []protocol.Criterion) (*Records, error) {
+// readAllRecords returns the records with the given columns and those of criteria.
+func readAllRecords(source RecordSource, study uint32, columns []string, criteria []protocol.Criterion) (*Records, error) {
 	if len(columns) == 0 {
 		return nil, errors.New("the study's terms list no columns")
 	}
@@ -78,13 +80,36 @@ func readEligibleRecords(source RecordSource, study uint32, columns []string, cr
 	if len(all.cells)%len(all.columns) != 0 {
 		return nil, fmt.Errorf("the record source added %d cells, expected a multiple of the %d columns", len(all.cells), len(all.columns))
 	}
+	return all, nil
+}
+
+// readEligibleRecords returns those of readAllRecords that meet criteria.
+func readEligibleRecords(source RecordSource, study uint32, columns []string, criteria []protocol.Criterion) (*Records, error) {
+	all, err := readAllRecords(source, study, columns, criteria)
+	if err != nil {
+		return nil, err
+	}
 	eligible := &Records{study: study, columns: all.columns}
 	for _, record := range all.listRecords() {
-		if !slices.ContainsFunc(criteria, func(c protocol.Criterion) bool { return !c.MatchesCell(record[slices.Index(all.columns, c.Column)]) }) {
+		if isEligible, err := all.evaluateCriteria(record, criteria); err != nil {
+			return nil, err
+		} else if isEligible {
 			eligible.cells = append(eligible.cells, record...)
 		}
 	}
 	return eligible, nil
+}
+
+// evaluateCriteria returns no error for a record that one criterion excludes.
+func (r *Records) evaluateCriteria(record []string, criteria []protocol.Criterion) (isEligible bool, recordErr error) {
+	for _, criterion := range criteria {
+		if isMatch, err := csvfile.EvaluateCriterion(criterion, record[slices.Index(r.columns, criterion.Column)], cells.DecimalPoint); err != nil {
+			recordErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
+		} else if !isMatch {
+			return false, nil
+		}
+	}
+	return recordErr == nil, recordErr
 }
 
 // selectColumns returns a copy of r with only the named columns.

@@ -120,7 +120,7 @@ func listFieldColumns(input *train.Task) []string {
 }
 
 func (c *computations) readTable(spec *train.Spec, input *train.Task) (*train.Table, error) {
-	records, err := c.readRecords(input)
+	records, err := readAllRecords(c.source, input.Study, listFieldColumns(input), input.Criteria)
 	if err != nil {
 		return nil, err
 	}

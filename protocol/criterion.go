@@ -66,13 +66,14 @@ func (c Criterion) QuoteCode() Criterion {
 	return c
 }
 
-// GetComparedValue returns Value without the quotes of QuoteCode.
+// GetComparedValue returns Value without the quotes around a number, as QuoteCode adds them.
 func (c Criterion) GetComparedValue() string {
 	if !strings.HasPrefix(c.Value, `"`) {
 		return c.Value
 	}
-	if code := (Criterion{Operator: c.Operator, Value: strings.Trim(c.Value, `"`)}); code.QuoteCode().Value == c.Value {
-		return code.Value
+	code := strings.Trim(c.Value, `"`)
+	if _, isNumber := ParseCellNumber(code); isNumber && c.Operator == "=" && c.Value == `"`+code+`"` {
+		return code
 	}
 	return c.Value
 }

@@ -15,6 +15,8 @@ var (
 	unknownPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—])$`)
 	// wholeNumberPattern matches an integer without leading zeros, and any decimals that are zero.
 	wholeNumberPattern = regexp.MustCompile(`^(0|-?[1-9][0-9]*)(?:[.,]0+)?$`)
+	// scientificPattern matches the format %e, which no code has.
+	scientificPattern = regexp.MustCompile(`^-?[0-9][.,][0-9]+[eE][+-][0-9]+$`)
 )
 
 // CleanText returns text in Unicode NFC, without surrounding white space.
@@ -88,6 +90,9 @@ func HasValue(cell, value string) bool { return FindValue([]string{value}, cell)
 func CompareValue(cell, operator, value, decimalSeparator string) bool {
 	number, isNumber := ParseNumber(cell, decimalSeparator)
 	if operator == "=" || operator == "!=" {
+		if expected, ok := ParseNumber(value, DecimalPoint); ok && isNumber && number == expected && scientificPattern.MatchString(NormalizeValue(cell)) {
+			return operator == "="
+		}
 		if _, isWholeNumber := TrimZeroDecimals(value); isWholeNumber && isNumber {
 			cell = removeGrouping(NormalizeValue(cell), decimalSeparator)
 		}

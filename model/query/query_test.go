@@ -149,3 +149,8 @@ func TestMarginsCoverThePooledValueIn95PercentOfRounds(t *testing.T) {
 		require.InDelta(t, 0.96, floats.Sum(coverages)/float64(len(coverages)), 0.02)
 	}
 }
+
+func TestNumberWithADecimalCommaIsNotMissing(t *testing.T) {
+	_, err := newStatistics(0).ComputeValues(cells{"age": {"80,5"}, "sex": {"F"}})
+	require.ErrorContains(t, err, `column "age" has a number with a decimal comma`)
+}

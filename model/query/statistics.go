@@ -134,6 +134,7 @@ func (s *Statistics) computeScale() float64 {
 
 // ComputeValues returns a device's vector. cellsByColumn has one cell per record for each of
 // ListColumnNames. An empty cell is missing, and so is one that is not a number in a numeric column.
+// A decimal comma is an error there.
 func (s *Statistics) ComputeValues(cellsByColumn map[string][]string) ([]float64, error) {
 	recordCount := len(cellsByColumn[s.Columns[0].Name])
 	values := []float64{float64(recordCount)}
@@ -144,6 +145,9 @@ func (s *Statistics) ComputeValues(cellsByColumn map[string][]string) ([]float64
 		}
 		sums := make([]float64, column.countValues())
 		for _, cell := range cells {
+			if column.isNumeric() && hasDecimalComma(cell) {
+				return nil, fmt.Errorf("column %q has a number with a decimal comma, expected a decimal point", column.Name)
+			}
 			column.addCell(sums, cell, s.RecordLimit)
 		}
 		values = append(values, sums...)
@@ -161,6 +165,11 @@ func (c Column) countValues() int {
 		return firstBinIndex + c.BinCount
 	}
 	return firstCategoryIndex + len(c.Categories)
+}
+
+func hasDecimalComma(cell string) bool {
+	_, hasPointSyntax := protocol.ParseCellNumber(cell)
+	return !hasPointSyntax && cells.IsNumber(cell)
 }
 
 func (c Column) addCell(sums []float64, cell string, limit RecordLimit) {

@@ -3,10 +3,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from test_participant import ArrayWrapper
 
 from fedfence.cells import find_value, is_missing, meets_criterion, parse_number
 from fedfence.errors import InvalidDataError
-from fedfence.query import Column
+from fedfence.query import Column, Evaluation, Statistics
 from fedfence.scope import Scope
 from fedfence.terms import Terms
 
@@ -68,8 +69,29 @@ def test_number_with_a_unit_is_an_error_and_not_ineligible(cell):
         meets_criterion(cell, ">=", "40")
 
 
-@pytest.mark.parametrize(("code", "other_code"), [("345.10", "345.1"), ("345.1", "345.10"), ("01882", "1882")])
+@pytest.mark.parametrize(
+    ("code", "other_code"), [("345.10", "345.1"), ("345.1", "345.10"), ("01882", "1882"), ("1882", "01882")]
+)
 def test_quoted_code_is_compared_exactly(code, other_code):
     terms = Terms(b"", Scope("research", frozenset({"dx"}), 0, "USD"), {}, (("dx", "=", f'"{code}"'),), 1, None, {})
     assert terms.meets_criteria({"dx": code})
     assert not terms.meets_criteria({"dx": other_code})
+
+
+def test_statistics_count_no_number_as_missing():
+    def compute_values(*cells):
+        return list(Statistics([Column("x", 0, 10_000)], 2).compute_values({"x": cells}))
+
+    actual = compute_values(ArrayWrapper(70.0), np.array([80.5]), ArrayWrapper(np.nan), np.ma.masked)
+    assert actual == compute_values(70, 80.5, None, "refused")
+    for cell in "80,5", ArrayWrapper([1, 2]):
+        with pytest.raises(InvalidDataError):
+            compute_values(cell)
+
+
+def test_probabilities_of_the_second_class_may_be_one_column():
+    def compute_values(probabilities):
+        evaluation = Evaluation([], 2, ["no", "yes"], [0.5])
+        return list(evaluation.compute_values(2, {"labels": [[0], [1]], "probabilities": probabilities}))
+
+    assert compute_values([[0.25], [0.75]]) == compute_values([[0.75, 0.25], [0.25, 0.75]])

@@ -34,11 +34,37 @@ func (t *Table) NewFilter(criteria []protocol.Criterion) (*Filter, error) {
 // ListNumberColumns returns known, followed by the other columns that the criteria read as numbers.
 func (f *Filter) ListNumberColumns(known []NumberColumn) []NumberColumn {
 	for i, index := range f.indexes {
-		if f.criteria[i].IsOrdering() && !slices.ContainsFunc(known, func(column NumberColumn) bool { return column.Index == index }) {
-			known = append(known, NumberColumn{Index: index})
+		known = f.table.AddComparedColumn(known, index, f.criteria[i])
+	}
+	return known
+}
+
+// AddComparedColumn adds the column at index to known if criterion orders it, or if the
+// result of an equality depends on the reading of a cell such as 1.000. Other columns may hold codes.
+func (t *Table) AddComparedColumn(known []NumberColumn, index int, criterion protocol.Criterion) []NumberColumn {
+	value, isNumber := protocol.ParseCellNumber(criterion.GetComparedValue())
+	if !isNumber || slices.ContainsFunc(known, func(column NumberColumn) bool { return column.Index == index }) {
+		return known
+	}
+	if criterion.IsOrdering() {
+		return append(known, NumberColumn{Index: index})
+	}
+	for row := range t.scanDataRows {
+		cell := t.padRow(row).cells[index]
+		if IsAmbiguousNumber(cell) && criterion.MatchesCell(cell) != criterion.MatchesLocalCell(cell, cells.DecimalComma) {
+			return append(known, NumberColumn{Index: index, Magnitude: max(value, -value)})
 		}
 	}
 	return known
+}
+
+// EvaluateCriterion reports whether cell meets criterion. An ordered number with
+// a unit or with the other decimal separator is an error, and not merely ineligible.
+func EvaluateCriterion(criterion protocol.Criterion, cell, decimalSeparator string) (isMatch bool, err error) {
+	if isMatch = criterion.MatchesLocalCell(cell, decimalSeparator); !isMatch && criterion.IsOrdering() && hasDigit(cell) {
+		_, err = ParseNumber(cell, decimalSeparator)
+	}
+	return isMatch, err
 }
 
 // Reading is what a model knows about the columns of a table.
@@ -97,12 +123,8 @@ func (f *Filter) matchesRow(row Row, reading Reading) (isMatch bool, rowErr erro
 		if reading.MissingCodes[f.indexes[i]].MatchesCell(cell, reading.DecimalSeparator) && cell != criterion.GetComparedValue() {
 			return false, nil
 		}
-		if err == nil && !criterion.MatchesLocalCell(cell, reading.DecimalSeparator) {
-			// A number with a unit or with the other decimal separator is an error, and not merely ineligible.
-			if criterion.IsOrdering() && hasDigit(cell) {
-				_, err = ParseNumber(cell, reading.DecimalSeparator)
-			}
-			if err == nil {
+		if err == nil {
+			if isMatch, err = EvaluateCriterion(criterion, cell, reading.DecimalSeparator); !isMatch && err == nil {
 				return false, nil
 			}
 		}

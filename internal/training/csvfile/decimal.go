@@ -13,8 +13,12 @@ import (
 type NumberColumn struct {
 	Index int
 	// Magnitude is the typical absolute value in other files, or 0 if it is unknown.
-	Magnitude    float64
-	MissingCodes MissingCodes
+	Magnitude float64
+	// MaxMagnitude is the largest absolute value of the declared range, or 0 without one.
+	MaxMagnitude float64
+	// ReadsOnlySign is set if both readings of an ambiguous number give the same result.
+	ReadsOnlySign bool
+	MissingCodes  MissingCodes
 }
 
 // occurrence is a cell and its line. The zero value means that there is none.
@@ -89,8 +93,8 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 	for i, column := range columns {
 		provenPoint.mergeUse(syntaxes[i].point)
 		provenComma.mergeUse(syntaxes[i].comma)
-		syntaxes[i].point.applyMagnitude(cells.DecimalPoint, column.Magnitude)
-		syntaxes[i].comma.applyMagnitude(cells.DecimalComma, column.Magnitude)
+		syntaxes[i].point.applyMagnitude(cells.DecimalPoint, column, syntaxes[i].hasInteger)
+		syntaxes[i].comma.applyMagnitude(cells.DecimalComma, column, syntaxes[i].hasInteger)
 		point.mergeUse(syntaxes[i].point)
 		comma.mergeUse(syntaxes[i].comma)
 	}
@@ -111,9 +115,15 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 }
 
 // applyMagnitude takes an ambiguous number as a decimal if, as thousands, it
-// would be at least 100 times magnitude. A device's file may have only that number.
-func (u *separatorUse) applyMagnitude(separator string, magnitude float64) {
-	if value, ok := cells.ParseNumber(u.ambiguous.cell, separator); ok && !u.isGrouping && !u.hasGroupedCode && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
+// would be at least 100 times the column's Magnitude, and outside its range. A device's file may have only that number.
+func (u *separatorUse) applyMagnitude(separator string, column NumberColumn, hasInteger bool) {
+	value, isNumber := cells.ParseNumber(u.ambiguous.cell, separator)
+	switch thousands := 1000 * math.Abs(value); {
+	case !isNumber || u.isGrouping || u.hasGroupedCode:
+	case column.ReadsOnlySign:
+		u.ambiguous = occurrence{}
+	case u.hasPaddedAmbiguous && hasInteger: // As in findUnresolved.
+	case column.Magnitude > 0 && thousands >= 100*column.Magnitude && thousands > column.MaxMagnitude:
 		u.decimal = cmp.Or(u.decimal, u.ambiguous)
 	}
 }

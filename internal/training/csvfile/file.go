@@ -101,6 +101,11 @@ func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
 		return table, nil
 	}
 	row, separator := f.splitFirstRow()
+	if len(row.cells) != len(columnOrder) {
+		if table, err := f.findHeaderBelowNumbers(expectedNames); table != nil || err != nil {
+			return table, err
+		}
+	}
 	switch {
 	case !slices.ContainsFunc(row.cells, cells.IsNumber):
 		return nil, fmt.Errorf("line %d: no header names the column %q: the first row is %.40q%s",

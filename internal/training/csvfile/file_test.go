@@ -261,3 +261,37 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestSumsAreRefusedWithAnyLabelAndLayout(t *testing.T) {
+	const days, doses = "01,8000,1\n02,9000,0\n03,7000,1\n", "Mon,100,0\nTue,100,0\nWed,100,1\n"
+	for rows, line := range map[string]string{
+		days + ",24000,2": "line 5", days + "Summary,24000,2": "line 5", days + "January Total,24000,2": "line 5",
+		"40,80,1\n50,90,0\n60,70,1\n150,240,2":                    "line 5",
+		strings.Repeat(doses+"Total,300,1\nAverage,100,0.3\n", 2): "line 5",
+		strings.Repeat(doses+"Average,100,0.3\nTotal,300,1\n", 2): "line 6",
+		strings.Repeat("Total,300,1\n"+doses, 2):                  "line 2",
+		days + "04,24000,2":                                       "", days + "NA,24000,2": "", days + ",6000,2": "", doses + "Thu,300,1": "",
+		"50,1,0\n60,1,1\n70,1,0\n,3,1": "", "1,1,0\n1,1,0\n1,1,1\n3,3,1": "", "50,100,0\n60,100,0\n,200,0": "",
+		"Total,2,5\nPartial,1,0\nPartial,1,1": "",
+	} {
+		if _, err := readCells(t, "day,age,falls\n"+rows); line == "" {
+			require.NoError(t, err, rows)
+		} else {
+			require.Regexp(t, line+": .*row of totals", err, rows)
+		}
+	}
+}
+
+func TestTitleWithANumberIsSkippedUnlessItMayBeARecord(t *testing.T) {
+	for title, isTitle := range map[string]bool{
+		"Name,Sport,Calories\nAn,RUNNING,310\n": true, "Year,2027\n\n": true,
+		"40,a\n\n": false, "40,a,b\n": false, "name,years\nAn,40\n": false, "An,a,40\nLan,b,50\n\n": false,
+	} {
+		if rows, err := readCells(t, title+cleanText); isTitle {
+			require.NoError(t, err, title)
+			require.Len(t, rows, 3)
+		} else {
+			require.Regexp(t, `line \d: .* a title or a record`, err, title)
+		}
+	}
+}

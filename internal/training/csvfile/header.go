@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -66,6 +67,42 @@ func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount i
 		}
 	}
 	return best, bestMatchCount
+}
+
+// findHeaderBelowNumbers returns the table, or nil, of a header with all of expectedNames that findHeader has skipped.
+func (f *File) findHeaderBelowNumbers(expectedNames []string) (table *Table, err error) {
+	expected := newNameSet(expectedNames)
+	for _, separator := range []byte(separators) {
+		var numberRows []Row
+		scanner := newScanner(f.text, separator)
+		for range maxTitleRowCount + 1 {
+			if row, _ := scanner.scanRow(); slices.ContainsFunc(row.cells, cells.IsNumber) {
+				numberRows = append(numberRows, row)
+			} else if table == nil && len(numberRows) > 0 && expected.countMatches(row.cells) == len(expected) {
+				table = &Table{Names: slices.Clone(row.cells), header: row.cells, firstLine: row.Line, body: *scanner}
+				err = table.checkTitleRows(numberRows)
+			}
+		}
+	}
+	return table, err
+}
+
+// checkTitleRows takes the rows with a number above the header. One that is at least as wide as the header is a title only if it is
+// the only one, has a word where the first record has a digit, and is wider than the header or not adjacent to it.
+func (t *Table) checkTitleRows(rows []Row) error {
+	body := t.body
+	record, _ := body.scanRow()
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return countCells(row.cells) < countCells(t.header) })
+	for _, row := range rows {
+		hasWord := false
+		for i, cell := range record.cells[:min(len(record.cells), len(row.cells))] {
+			hasWord = hasWord || hasDigit(cell) && isWord(row.cells[i]) && !hasDigit(row.cells[i])
+		}
+		if !hasWord || len(rows) > 1 || row.Line == t.firstLine-1 && countCells(row.cells) == countCells(t.header) {
+			return fmt.Errorf("line %d: the row may be a title or a record: remove it, or move it below the header on line %d", row.Line, t.firstLine)
+		}
+	}
+	return nil
 }
 
 // hasRowBefore reports whether a data row follows t's header before line. That needs a value under one of

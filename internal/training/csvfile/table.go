@@ -56,7 +56,7 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 // An error of handle is prefixed with the line number.
 func (t *Table) ForEachRow(handle func(Row) error) error {
 	var quotes quoteCheck
-	var firstComplete Row
+	var firstComplete, last Row
 	hasRow, totalLabelIndex, fillsUnnamedEnd := false, -1, t.countRequiredCells() < len(t.Names)
 	headerNames := newNameSet(t.header)
 	handleRow := func(row Row) error {
@@ -70,7 +70,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 		return t.handleSelectedRow(row, handle)
 	}
 	for row := range t.scanDataRows {
-		if hasRow = true; totalLabelIndex < 0 {
+		if hasRow, last = true, row; totalLabelIndex < 0 {
 			totalLabelIndex, _ = t.findTotalLabel(row)
 		}
 		if err := handleRow(row); err != nil {
@@ -85,7 +85,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	case totalLabelIndex >= 0:
 		return cmp.Or(t.checkTotals(totalLabelIndex), quotes.checkRows())
 	}
-	return quotes.checkRows()
+	return cmp.Or(t.checkLastRow(last), quotes.checkRows())
 }
 
 // scanDataRows is an iterator. It skips the repeated headers of concatenated exports.

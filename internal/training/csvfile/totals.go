@@ -65,7 +65,7 @@ func (t *Table) checkTotals(labelIndex int) error {
 		}
 	}
 	isOnlyInLastRow := first.Line == last.Line && strings.EqualFold(first.cells[labelIndex], "total") && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
-	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-neutralCount || labeledCount == 1 && all.matchesRow(first) {
+	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-neutralCount || labeledCount == 1 && all.matchesRow(first) || t.hasBlockSums() {
 		return t.newTotalsError(first)
 	}
 	return nil
@@ -112,7 +112,6 @@ func (s *columnSums) matchesRow(row Row) bool { return s.rowCount > 1 && s.equal
 
 // equalsRow reports whether one large number of the row, or most of those other than 0, are the sums.
 func (s *columnSums) equalsRow(row Row, allowsTrivialSums bool) bool {
-	const minLargeSum = 100
 	return slices.ContainsFunc(decimalSeparators, func(separator string) bool {
 		balance, largestSum := 0, 0.0
 		for i, cell := range row.cells {

@@ -209,6 +209,9 @@ func (f *File) buildRequest(amended *amendedStudy) (*fedfencev1.CreateStudyReque
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
+	if err := b.checkSampleValues(filepath.Dir(f.path), signed.Criteria); err != nil {
+		return nil, err
+	}
 	config := &fedfencev1.RoundConfig{
 		DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: b.chooseVersionLimit(),
 		CohortSize: uint32(d.CohortSize), MinContributorCount: terms.GetMinContributorCount(), ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight),

@@ -132,16 +132,38 @@ func (d termsDefinition) buildCriteria(spec *train.Spec, signed []protocol.Crite
 	}
 	for _, criterion := range criteria {
 		codes := protocol.NewCodeCriterion(criterion.Column)
-		if criterion.Operator == "!=" && criterion.MayBeCode() && !isSignedAsNumeric(criterion) && !slices.Contains(criteria, codes) {
+		if criterion.Operator == "!=" && criterion.MayBeCode() && !isSignedAsNumeric(criterion) && (spec == nil || !spec.ReadsNumbers(criterion.Column)) && !slices.Contains(criteria, codes) {
 			criteria = append(criteria, codes)
 		}
 	}
 	for i, criterion := range criteria {
-		if !isSignedAsNumeric(criterion) || slices.Contains(criteria, protocol.NewCodeCriterion(criterion.Column)) {
+		switch declaresCodes := slices.Contains(criteria, protocol.NewCodeCriterion(criterion.Column)); {
+		case !declaresCodes && (isSignedAsNumeric(criterion) || slices.Contains(signed, criterion)):
+		case criterion.Operator != "=" || !cells.IsPlainInteger(criterion.Value):
 			criteria[i] = criterion.QuoteCode()
+		case declaresCodes || spec != nil && spec.HasOtherSpelling(criterion):
+			criteria[i].Value = `"` + criterion.Value + `"`
+		case spec != nil && spec.ReadsNumbers(criterion.Column) && !slices.Contains(spec.MissingValues[criterion.Column], criterion.Value):
+			// Devices of every release compare 6.0 by value, also when they decide on eligibility without the model.
+			criteria[i].Value += ".0"
 		}
 	}
 	return criteria, nil
+}
+
+// checkSampleValues compares a new label and the criteria that are not among signed with the model's sample.
+func (b *builder) checkSampleValues(directory string, signed []protocol.Criterion) (err error) {
+	model := b.Model.Definition
+	if b.amended == nil && b.spec != nil && b.spec.LabelThreshold != nil {
+		err = model.CheckSampleValue(directory, b.spec, *b.spec.LabelThreshold)
+	}
+	for _, text := range b.Terms.Eligibility {
+		criterion, _ := protocol.ParseCriterion(text) // buildCriteria has reported any error.
+		if !slices.ContainsFunc(signed, func(c protocol.Criterion) bool { return c.String() == criterion.String() }) {
+			err = cmp.Or(err, model.CheckSampleValue(directory, b.spec, criterion))
+		}
+	}
+	return err
 }
 
 // buildFields gives a field without columns those that spec reads, or else one with the field's name.

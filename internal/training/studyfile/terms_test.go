@@ -184,3 +184,43 @@ func TestRequiredCodeIsNoNumberToAReleasedDevice(t *testing.T) {
 		require.False(t, criteria[0].MatchesCell(otherCode))
 	}
 }
+
+func TestTermsCompareANumericColumnOfTheModelByValue(t *testing.T) {
+	for text, expected := range map[string]bool{"pulse_min = 6": true, "pulse_min != 6": false, "zip = 6": false, "zip != 6": true} {
+		criteria := loadTerms(t, "file: initial.safetensors", tableModel, "schedule:", "  eligibility: ["+text+"]\nschedule:").Criteria
+		require.Equal(t, expected, criteria[0].MatchesCell("06"), text)
+	}
+}
+
+func TestIntegerIsQuotedInADeclaredColumnOfCodes(t *testing.T) {
+	for _, c := range []struct{ categories, criteria, expected string }{
+		{`"01882", "1882"`, "dx = 1882", `"1882"`}, {`"250", "1882"`, "dx = 1882", "1882"}, {`"250", "1882"`, "dx = 1882, dx != ∅", `"1882"`},
+	} {
+		model := "architecture: logistic\n  label: y > 0\n  categories: {dx: [" + c.categories + "]}"
+		criteria := loadTerms(t, "file: initial.safetensors", model, "[pulse, motion]", "[dx, y]", "schedule:", "  eligibility: ["+c.criteria+"]\nschedule:").Criteria
+		criterion := criteria[len(criteria)-1]
+		require.Equal(t, c.expected, criterion.Value, c)
+		require.True(t, criterion.MatchesCell("1882"))
+		require.False(t, criterion.MatchesCell("01882"))
+	}
+}
+
+func TestValueThatTheSampleContradictsIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		label, criterion string
+		isRefused        bool
+	}{
+		{"outcome = Died", "", true}, {"outcome", "pregnant != yes", true}, {"outcome", "pregnant != 1", true}, {"outcome", "site != true", true},
+		{"outcome = Dead", "pregnant != Yes, pregnant != UNK, site != 9, absent != x, city != Vinh", false},
+	} {
+		model := "architecture: logistic\n  sample_data: sample.csv\n  fields: {pulse: [x], motion: [outcome]}\n  label: " + c.label
+		path, _ := writeStudy(t, strings.NewReplacer("file: initial.safetensors", model, "schedule:", "  eligibility: ["+c.criterion+"]\nschedule:").Replace(validDefinition))
+		const sample = "x,pregnant,site,city,outcome\n1,No,1,Hue,Alive\n2,Yes,2,Hanoi,Dead\n3,No,1,Dalat,Dead\n"
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "sample.csv"), []byte(sample), 0o600))
+		if _, err := loadRequest(path); c.isRefused {
+			require.ErrorContains(t, err, "none of the sample's values", c)
+		} else {
+			require.NoError(t, err, c)
+		}
+	}
+}

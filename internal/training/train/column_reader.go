@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,9 +15,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// maxCodeDeviation is the number of the sample's standard deviations below its
-// mean at which an undeclared -999 in a data file is refused, in a column without a declared range.
+// maxCodeDeviation is the number of the sample's standard deviations from its
+// mean within which values are expected, in a column without a declared range.
 const maxCodeDeviation = 6
+
+// measurementCodePattern is missingCodePattern for a column of measurements, where 999.9 is no diagnosis.
+var measurementCodePattern = regexp.MustCompile(`^(-99+|999+)(\.9+)?$`)
 
 // oppositeAnswers maps the value of a label such as "relapse = Yes" to the only other value of its column.
 var oppositeAnswers = map[string]string{"yes": "no", "no": "yes", "y": "n", "true": "false", "false": "true", "có": "không", "không": "có"}
@@ -41,11 +45,21 @@ type columnReader struct {
 	// declaredSeparator is Spec.DecimalSeparator.
 	declaredSeparator string
 	// possibleCode is the first cell such as -99 that may be a measurement, and hasOtherNegative is the evidence that it is.
-	possibleCode     string
-	possibleCodeLine int
+	possibleCode     locatedCell
 	hasOtherNegative bool
+	// largeCode is the largest cell such as 999, and largestOther is the largest value that resembles no code.
+	largeCode    locatedCell
+	largestOther float64
+	// line is that of the cell in parseCell.
+	line int
 	// threshold is Spec.LabelThreshold for the label.
 	threshold *protocol.Criterion
+}
+
+type locatedCell struct {
+	text  string
+	line  int
+	value float64
 }
 
 // newColumnReaders returns a reader for each of listTableColumns.
@@ -67,10 +81,9 @@ func (s *Spec) newColumnReaders(source *csvfile.Table) ([]columnReader, error) {
 	label.categories, label.categoriesKey, label.threshold = s.Classes, "classes", s.LabelThreshold
 	if label.threshold != nil {
 		label.magnitude = cmp.Or(s.LabelMagnitude, float32(max(label.bounds.Max, -label.bounds.Min)))
-		// Both readings of a number have the same sign, so any magnitude gives the right label.
-		if limit, _ := protocol.ParseCellNumber(label.threshold.Value); limit == 0 {
-			label.magnitude = 1
-		}
+		threshold := *label.threshold
+		_, isNumber := protocol.ParseCellNumber(threshold.Value)
+		threshold.IsNumeric, label.threshold = isNumber && !threshold.IsOrdering() && s.ReadsNumbers(label.Name), &threshold
 	}
 	for i := range readers {
 		_, readers[i].declaresMissingValues = s.MissingValues[readers[i].Name]
@@ -115,7 +128,14 @@ func listNumberColumns(readers []columnReader) []csvfile.NumberColumn {
 	var columns []csvfile.NumberColumn
 	for _, reader := range readers {
 		if reader.readsNumbers() {
-			columns = append(columns, csvfile.NumberColumn{Index: reader.cellIndex, Magnitude: float64(reader.magnitude), MissingCodes: reader.missingCodes})
+			column := csvfile.NumberColumn{
+				Index: reader.cellIndex, Magnitude: float64(reader.magnitude), MaxMagnitude: max(reader.bounds.Max, -reader.bounds.Min), MissingCodes: reader.missingCodes,
+			}
+			if reader.threshold != nil {
+				limit, _ := protocol.ParseCellNumber(reader.threshold.Value)
+				column.ReadsOnlySign = limit == 0
+			}
+			columns = append(columns, column)
 		}
 	}
 	return columns
@@ -161,7 +181,8 @@ func (r *columnReader) parseCell(cell, decimalSeparator string) (float64, error)
 
 // compareCell returns the index in booleanCategories of whether cell meets the threshold, or NaN if that is unknown.
 func (r *columnReader) compareCell(cell, decimalSeparator string) (float64, error) {
-	if !cells.HasValue(cell, r.threshold.Value) {
+	equality := *r.threshold
+	if equality.Operator = "="; !cells.HasValue(cell, equality.Value) && (r.threshold.IsOrdering() || !equality.MatchesLocalCell(cell, decimalSeparator)) {
 		if cells.IsUnknown(cell) {
 			return math.NaN(), nil
 		}
@@ -169,7 +190,7 @@ func (r *columnReader) compareCell(cell, decimalSeparator string) (float64, erro
 			return 0, err
 		}
 	}
-	if cells.CompareValue(cell, r.threshold.Operator, r.threshold.Value, decimalSeparator) {
+	if r.threshold.MatchesLocalCell(cell, decimalSeparator) {
 		return 1, nil
 	}
 	return 0, nil
@@ -203,7 +224,7 @@ func formatNumber(value float32) string { return strconv.FormatFloat(float64(val
 
 func (r *columnReader) parseNumber(cell, decimalSeparator string) (float64, error) {
 	value, err := csvfile.ParseNumber(cell, decimalSeparator)
-	if err != nil || value >= 0 || r.Scale == 0 || r.declaresMissingValues {
+	if err != nil || r.Scale == 0 || r.declaresMissingValues {
 		return value, err
 	}
 	hasRange, lowest := r.bounds != query.Range{}, r.Mean-maxCodeDeviation*r.Scale
@@ -211,24 +232,42 @@ func (r *columnReader) parseNumber(cell, decimalSeparator string) (float64, erro
 		lowest = float32(r.bounds.Min)
 	}
 	switch {
-	case value > -99 || !missingCodePattern.MatchString(formatNumber(float32(value))):
-		r.hasOtherNegative = true
+	case math.Abs(value) < 99 || !measurementCodePattern.MatchString(formatNumber(float32(value))):
+		r.hasOtherNegative, r.largestOther = r.hasOtherNegative || value < 0, max(r.largestOther, value)
+	case value > 0:
+		if value > r.largeCode.value {
+			r.largeCode = locatedCell{cell, r.line, value}
+		}
 	case float32(value) < lowest:
-		return 0, newUndeclaredCodeError(cell)
+		return 0, newUndeclaredCodeError(cell, value)
 	case !hasRange && r.Mean >= 0:
-		r.possibleCode = cmp.Or(r.possibleCode, cell)
+		r.possibleCode = cmp.Or(r.possibleCode, locatedCell{cell, r.line, value})
 	}
 	return value, nil
 }
 
-// checkPossibleCode refuses a column whose only negative values resemble codes. It follows the last parseCell.
+// checkPossibleCode refuses a column whose only negative values resemble codes, or in which one such as 999
+// is more than twice every other value and every expected one. It follows the last parseCell.
 func (r *columnReader) checkPossibleCode() error {
-	if r.possibleCode == "" || r.hasOtherNegative {
+	highest := float64(r.Mean + maxCodeDeviation*r.Scale)
+	if r.bounds != (query.Range{}) {
+		highest = r.bounds.Max
+	} else if r.threshold != nil {
+		highest = cmp.Or(maxCodeDeviation*float64(r.magnitude), math.Inf(1))
+	}
+	code := r.possibleCode
+	if r.largeCode.value > 2*max(highest, r.largestOther) {
+		code = r.largeCode
+	} else if code.text == "" || r.hasOtherNegative {
 		return nil
 	}
-	return fmt.Errorf("line %d: column %q: %w", r.possibleCodeLine, r.Name, newUndeclaredCodeError(r.possibleCode))
+	return fmt.Errorf("line %d: column %q: %w", code.line, r.Name, newUndeclaredCodeError(code.text, code.value))
 }
 
-func newUndeclaredCodeError(cell string) error {
-	return fmt.Errorf("%.40q is far below the expected values, and may mark a missing value: leave the cell empty, or list it under missing_values", cell)
+func newUndeclaredCodeError(cell string, value float64) error {
+	direction := "below"
+	if value > 0 {
+		direction = "above"
+	}
+	return fmt.Errorf("%.40q is far %s the expected values, and may mark a missing value: leave the cell empty, or list it under missing_values", cell, direction)
 }

@@ -104,7 +104,7 @@ func TestComparisonsThatCannotMatchAreRefused(t *testing.T) {
 	}.BuildSpec("")
 	require.NoError(t, err)
 	for text, isValid := range map[string]bool{
-		"dx = 250.0": true, "dx = 250": false, "dx = 345.10": false, "sex != UNK": true, "sex != Female": false, "y = 1": true, "y = 1.5": false, "y != 1.0": false,
+		"dx = 250.0": true, "dx = 250": false, "dx = 345.10": false, "sex != UNK": true, "sex != Female": false, "y = 1": true, "y = 1.5": false, "y != 1.0": false, "y != true": false, "y != UNK": true,
 	} {
 		criterion, err := protocol.ParseCriterion(text)
 		require.NoError(t, err)
@@ -139,4 +139,65 @@ func TestLabelComparesALongCodeExactly(t *testing.T) {
 	labels, err := loadColumn(t, definition, "x,concept\n1,45000003\n1,45000004\n1,45000005\n", "concept")
 	require.NoError(t, err)
 	require.Equal(t, []string{"false", "true", "false"}, labels)
+}
+
+func TestEqualityComparesANumberByValue(t *testing.T) {
+	definition := Definition{Label: "y = 1", Ranges: map[string][]float64{"x": {0, 2}}}
+	labels, err := loadColumn(t, definition, "other,x,y\n0.00e+00,1,1.00e+00\n1.00e+00,1,1.00e+00\n0.00e+00,1,0.00e+00\n", "y", "other != 1")
+	require.NoError(t, err)
+	require.Equal(t, []string{"true", "false"}, labels)
+	definition.Ranges["y"] = []float64{0, 23}
+	labels, err = loadColumn(t, definition, "x,y\n1,01\n1,10\n", "y")
+	require.NoError(t, err)
+	require.Equal(t, []string{"true", "false"}, labels)
+}
+
+func TestEqualityNeedsEvidenceForAnAmbiguousNumber(t *testing.T) {
+	for _, c := range []struct{ value, rows, expected string }{
+		{"1000", "1.000;1\n500;1", ""}, {"1", "1.000;1\n500;1", ""}, {"1000", "1.000;1.234,5", "true"},
+		{"1", "1.000;1", "true"}, {"500", "1.000;1\n500;1", "false"}, {"250.001", "250.001;1\n401;1", "true"},
+	} {
+		definition, text := Definition{Label: "dose = " + c.value, Ranges: map[string][]float64{"x": {0, 2}}}, "dose;x\n"+c.rows
+		labels, labelErr := loadColumn(t, definition, text, "dose")
+		definition.Label = "y > 0"
+		_, err := loadColumn(t, definition, "y;"+strings.ReplaceAll(text, "\n", "\n1;"), "x", "dose = "+c.value)
+		if c.expected == "" {
+			require.ErrorContains(t, labelErr, `line 2: column "dose": the separator`, c)
+			require.ErrorContains(t, err, `line 2: column "dose": the separator`, c)
+			continue
+		}
+		require.NoError(t, labelErr, c)
+		require.NoError(t, err, c)
+		require.Equal(t, c.expected, labels[0], c)
+	}
+}
+
+func TestMagnitudeDoesNotOverrideTheRangeOrTheIntegers(t *testing.T) {
+	for _, c := range []struct {
+		keys, rows string
+		isRefused  bool
+	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", false}} {
+		spec, err := buildSampleSpec(t, "x,y\n2,0\n6,1\n", c.keys)
+		require.NoError(t, err)
+		_, err = spec.LoadFile(writeFile(t, "x;y\n"+c.rows))
+		require.Equal(t, c.isRefused, err != nil, "%v: %v", c, err)
+	}
+	labels, err := loadColumn(t, Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {10, 60}}}, "x;y\n27.5;0\n31.2;1,200\n", "y")
+	require.NoError(t, err)
+	require.Equal(t, []string{"false", "true"}, labels)
+}
+
+func TestUndeclaredCodeIsRefusedOnlyFarOutsideAllOtherValues(t *testing.T) {
+	for _, c := range []struct {
+		maximum     float64
+		cell, other string
+		isRefused   bool
+	}{{60, "999", "24", true}, {60, "999.9", "24", true}, {60, "-999.9", "24", true}, {500, "999", "24", false}, {60, "999", "700", false}, {40, "99.9", "24", false}} {
+		_, err := loadColumn(t, Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {10, c.maximum}}}, "x,y\n"+c.cell+",999\n"+c.other+",0\n", "x")
+		if c.isRefused {
+			require.ErrorContains(t, err, `line 2: column "x": "`+c.cell, c)
+		} else {
+			require.NoError(t, err, c)
+		}
+	}
 }

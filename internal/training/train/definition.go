@@ -135,13 +135,17 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 	if d.SampleData == "" {
 		return d.describeWithoutSample(spec)
 	}
+	return d.readSample(directory, func(file *csvfile.File) error { return d.describeSample(spec, file) })
+}
+
+func (d Definition) readSample(directory string, handle func(*csvfile.File) error) error {
 	path := d.SampleData
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
 	}
 	file, err := csvfile.ReadFile(path)
 	if err == nil {
-		err = d.describeSample(spec, file)
+		err = handle(file)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

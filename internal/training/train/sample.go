@@ -16,22 +16,23 @@ import (
 
 var fieldNamePattern = regexp.MustCompile(`[a-z][a-z0-9]*|[0-9]+`)
 
-// describeSample sets the columns, the classes and the statistics of spec from a sample file.
-func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
+func (d Definition) findSampleTable(file *csvfile.File) (*csvfile.Table, error) {
 	var columnOrder []string
 	for _, name := range d.Columns {
 		columnOrder = append(columnOrder, cells.CleanText(name))
 	}
-	findTable := func() (*csvfile.Table, error) {
-		return file.FindTable(append([]string{cells.CleanText(d.Label)}, columnOrder...), columnOrder)
-	}
+	return file.FindTable(append([]string{cells.CleanText(d.Label)}, columnOrder...), columnOrder)
+}
+
+// describeSample sets the columns, the classes and the statistics of spec from a sample file.
+func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	// A column may have a name such as "BMI > 30".
-	if source, err := findTable(); err != nil || len(source.MatchColumns(d.Label)) == 0 {
+	if source, err := d.findSampleTable(file); err != nil || len(source.MatchColumns(d.Label)) == 0 {
 		if err := d.resolveThreshold(spec); err != nil {
 			return err
 		}
 	}
-	source, err := findTable()
+	source, err := d.findSampleTable(file)
 	if err != nil {
 		return err
 	}

@@ -96,7 +96,11 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 	}
 	decimalSeparator := s.DecimalSeparator
 	if decimalSeparator == "" {
-		if decimalSeparator, err = source.FindDecimalSeparator(filter.ListNumberColumns(listNumberColumns(readers))); err != nil {
+		columns := listNumberColumns(readers)
+		if label := readers[len(readers)-1]; label.threshold != nil {
+			columns = source.AddComparedColumn(columns, label.cellIndex, *label.threshold)
+		}
+		if decimalSeparator, err = source.FindDecimalSeparator(filter.ListNumberColumns(columns)); err != nil {
 			return nil, err
 		}
 	}
@@ -112,9 +116,7 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 	table.decimalSeparator = decimalSeparator
 	err = forEachCell(filter.SelectRows(reading), readers, func(columnIndex int, cell string, line int) (err error) {
 		reader := &readers[columnIndex]
-		if reader.possibleCode == "" {
-			reader.possibleCodeLine = line
-		}
+		reader.line = line
 		values[columnIndex], err = reader.parseCell(cell, decimalSeparator)
 		if err == nil && columnIndex == len(values)-1 {
 			table.appendLabeledRow(values, line)

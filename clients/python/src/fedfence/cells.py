@@ -19,12 +19,22 @@ _MISSING_MARKERS = ("", "?", "na", "n/a", "#n/a", "nan", "null")
 _UNKNOWN_PATTERN = re.compile(r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]")
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
 _WHOLE_NUMBER_PATTERN = re.compile(r"(?!-?[1-9][0-9]{0,2},000$)(0|-?[1-9][0-9]*)(?:[.,]0+)?")
+_SCIENTIFIC_PATTERN = re.compile(r"-?[0-9][.,][0-9]+[eE][+-][0-9]+")
 _GROUPING_MARKS = "'\u2019 \u00a0\u1680\u2000-\u200a\u202f\u205f\u3000"
 _GROUPED_NUMBERS = {
     decimal: re.compile(rf"[+-]?[1-9][0-9]{{0,2}}(?:([{other}{_GROUPING_MARKS}])[0-9]{{3}})+(?:[{decimal}][0-9]+)?")
     for decimal, other in ((".", ","), (",", "."))
 }
 _ORDERINGS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
+
+
+def unwrap_cell(cell: Any) -> Any:
+    """Return the only element of an array or a tensor, and any other cell unchanged."""
+    if isinstance(cell, np.generic) or not hasattr(cell, "__array__"):
+        return cell
+    if (array := np.asarray(cell)).size != 1:
+        raise InvalidDataError(f"a cell has the shape {array.shape}, expected one value")
+    return None if np.ma.is_masked(cell) else array.flat[0]
 
 
 def is_missing(cell: Any) -> bool:
@@ -87,7 +97,7 @@ def may_be_code(comparison: str, value: str) -> bool:
 def get_compared_value(comparison: str, value: str) -> str:
     """Return `value` without the double quotes that terms have around a code that a record must equal."""
     code = value[1:-1]
-    return code if comparison == "=" and value == f'"{code}"' and may_be_code(comparison, code) else value
+    return code if comparison == "=" and value == f'"{code}"' and parse_number(code) is not None else value
 
 
 def meets_criterion(
@@ -97,7 +107,7 @@ def meets_criterion(
 
     With `is_numeric`, a value such as 2.5 equals the cell 2.50. That applies unless the terms declare codes.
     """
-    if not isinstance(cell, str):
+    if not isinstance(cell := unwrap_cell(cell), str):
         decimal_separator = "."
     number = parse_number(cell, decimal_separator)
     if comparison in _ORDERINGS:
@@ -109,6 +119,9 @@ def meets_criterion(
     if is_numeric and may_be_code(comparison, value) and number == parse_number(value):
         return comparison == "="
     value = get_compared_value(comparison, value)
+    # No code has the format %e.
+    if number is not None and number == parse_number(value) and _SCIENTIFIC_PATTERN.fullmatch(_normalize_value(cell)):
+        return comparison == "="
     if isinstance(cell, str) and _WHOLE_NUMBER_PATTERN.fullmatch(value):
         cell = _remove_grouping(_normalize_value(cell), decimal_separator)
     spellings = [cell, _replace_decimal_comma(cell)] if decimal_separator == "," else [cell]

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedfence.cells import find_value, is_missing, parse_number
+from fedfence.cells import find_value, is_missing, parse_number, unwrap_cell
 from fedfence.errors import InvalidDataError, UnsupportedQueryError
 
 # Indexes in the values of one column.
@@ -66,6 +66,8 @@ class Column(Variable):
             if self.categories and ((index := find_value(self.categories, cell)) >= 0 or not is_missing(cell)):
                 sums[_FIRST_CATEGORY_INDEX + index if index >= 0 else _OTHER_CATEGORY_INDEX] += 1
             elif (value := parse_number(cell)) is None:
+                if parse_number(cell, ",") is not None:
+                    raise InvalidDataError(f"column {self.name!r} has a number with a decimal comma, expected a point")
                 sums[MISSING_INDEX] += 1
             else:
                 normalized = self.normalize_value(value, max_records)
@@ -123,7 +125,7 @@ class Statistics:
         return 1 + sum(map(self.count_column_values, self.columns))
 
     def compute_values(self, cells_by_column: Mapping[str, Iterable[Any]]) -> NDArray[np.float64]:
-        cells = {column.name: list(cells_by_column[column.name]) for column in self.columns}
+        cells = {column.name: list(map(unwrap_cell, cells_by_column[column.name])) for column in self.columns}
         record_count, *other_counts = {len(column_cells) for column_cells in cells.values()}
         if other_counts:
             raise InvalidDataError("read_records returned columns of different lengths")
@@ -187,7 +189,9 @@ class Evaluation:
 
     def _read_predictions(self, record_count: int, metrics: Mapping[str, Any]) -> tuple[NDArray[Any], NDArray[Any]]:
         labels, probabilities = (np.asarray(metrics.get(key, ()), np.float64) for key in ("labels", "probabilities"))
-        if probabilities.ndim == 1:
+        if labels.shape[1:] == (1,):
+            labels = labels.ravel()
+        if probabilities.ndim == 1 or probabilities.shape[1:] == (1,):
             probabilities = np.column_stack([1 - probabilities, probabilities])
         has_shapes = labels.shape == (record_count,) and probabilities.shape == (record_count, len(self.classes))
         has_classes = np.isin(labels, range(len(self.classes))).all()
