@@ -288,9 +288,11 @@ type Probe struct {
 	Root     *TreeRoot `protobuf:"bytes,26,opt,name=root,proto3" json:"root,omitempty"`
 	EchoRoot *TreeRoot `protobuf:"bytes,27,opt,name=echo_root,json=echoRoot,proto3" json:"echo_root,omitempty"`
 	// Only the reserve for consent writes is left on the sender's disk.
-	DiskReserved  bool `protobuf:"varint,70,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskReserved bool `protobuf:"varint,70,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
+	// A majority of clocks confirms the sender's ledger time.
+	ClockConfirmed bool `protobuf:"varint,84,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -543,6 +545,13 @@ func (x *Probe) GetEchoRoot() *TreeRoot {
 func (x *Probe) GetDiskReserved() bool {
 	if x != nil {
 		return x.DiskReserved
+	}
+	return false
+}
+
+func (x *Probe) GetClockConfirmed() bool {
+	if x != nil {
+		return x.ClockConfirmed
 	}
 	return false
 }
@@ -1427,7 +1436,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\n" +
 	"\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
@@ -1469,7 +1478,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x19 \x01(\rR\x11maxClusterVersion\x12.\n" +
 	"\x04root\x18\x1a \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\x04root\x127\n" +
 	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\x12#\n" +
-	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\":\n" +
+	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\x12'\n" +
+	"\x0fclock_confirmed\x18T \x01(\bR\x0eclockConfirmed\":\n" +
 	"\bTreeRoot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x88\x04\n" +

@@ -126,6 +126,11 @@ func (c *Core) GetLedgerTime() (timeMs int64, confirmed bool) {
 	return max(c.config.Ledger.GetState().TimeMs, slowTimeMs, c.clock.originMs+end.Milliseconds()), c.now < c.clock.validUntil
 }
 
+// wasClockConfirmedWithin reports whether updateClock has found a majority in the last maxAge, which is below clockTimeout.
+func (c *Core) wasClockConfirmedWithin(maxAge time.Duration) bool {
+	return c.now+clockTimeout-maxAge < c.clock.validUntil
+}
+
 // getTimeAheadMs returns how far ledger time is ahead of the confirmed clock, or 0 within maxClockOffset.
 func (c *Core) getTimeAheadMs() int64 {
 	timeMs, confirmed := c.GetLedgerTime()

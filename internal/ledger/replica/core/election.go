@@ -63,6 +63,7 @@ func (c *Core) tickRaft() {
 		c.tickLeadership()
 		c.storeLedgerTime()
 		c.tickHeartbeats(advancesTimeouts)
+		c.transferForClock()
 		return
 	}
 	if !advancesTimeouts && c.requests.leader.name != "" {

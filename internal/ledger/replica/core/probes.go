@@ -44,6 +44,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		RollbackSuspected: c.identity.RollbackSuspected,
 		MaxClusterVersion: c.config.MaxClusterVersion,
 		DiskReserved:      c.isDiskReserved,
+		ClockConfirmed:    c.wasClockConfirmedWithin(linkTimeout),
 		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,

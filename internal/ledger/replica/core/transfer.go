@@ -3,10 +3,18 @@ package core
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	// A leader starts a transfer after maxUnconfirmedTime without a clock majority, which is before its ledger time stops.
+	maxUnconfirmedTime = 2 * time.Second
+	// Raft refuses proposals during a transfer, so such a transfer lasts for clockTransferTimeout in each clockTransferInterval.
+	clockTransferTimeout, clockTransferInterval = 2 * time.Second, 10 * time.Second
 )
 
 // TransferLeadership starts a transfer to another reachable voter, unless one is in progress.
@@ -25,10 +33,14 @@ func (c *Core) listFollowersWithEntry(index uint64) []*v1.Member {
 // startTransfer is TransferLeadership among the voters that have acknowledged minIndex. A successor may stall
 // after its last acknowledgement, so all are tried in turn: first the longest log, and of those the fastest.
 func (c *Core) startTransfer(minIndex uint64, reason string) bool {
+	return c.startTransferAmong(c.listFollowersWithEntry(minIndex), reason)
+}
+
+func (c *Core) startTransferAmong(candidates []*v1.Member, reason string) bool {
 	if c.node.BasicStatus().LeadTransferee != raft.None {
 		return true
 	}
-	l, candidates := c.leadership, c.listFollowersWithEntry(minIndex)
+	l := c.leadership
 	if len(candidates) == 0 {
 		return false
 	}
@@ -41,4 +53,37 @@ func (c *Core) startTransfer(minIndex uint64, reason string) bool {
 	l.transferCounts[successor.RaftId]++
 	c.node.TransferLeader(successor.RaftId)
 	return true
+}
+
+// transferForClock passes the leadership of a replica that cannot confirm ledger time to a voter that can.
+func (c *Core) transferForClock() {
+	l, status := c.leadership, c.node.BasicStatus()
+	switch {
+	case l == nil || status.RaftState != raft.StateLeader:
+	case l.clockSuccessorID != 0 && c.now-l.clockTransferTime >= clockTransferTimeout:
+		if status.LeadTransferee == l.clockSuccessorID {
+			c.node.TransferLeader(status.ID) // A transfer to the leader itself aborts the other one.
+		}
+		l.clockSuccessorID = 0
+	case status.LeadTransferee != raft.None:
+	case l.clockSuccessorID != 0:
+		c.node.TransferLeader(l.clockSuccessorID) // Raft's own timeout may be shorter than the round trip.
+	case c.wasClockConfirmedWithin(maxUnconfirmedTime) || c.now-l.startedAt < maxUnconfirmedTime:
+	case l.clockTransferTime == 0 || c.now-l.clockTransferTime >= clockTransferInterval:
+		if c.startTransferAmong(c.listFollowersWithClock(status.GetCommit()), "no majority confirms this replica's clock") {
+			l.clockTransferTime, l.clockSuccessorID = c.now, c.node.BasicStatus().LeadTransferee
+		}
+	}
+}
+
+// listFollowersWithClock returns the voters that confirm ledger time and have acknowledged index.
+// It goes by the arrival of their probes, because none of a distant voter is provably recent.
+func (c *Core) listFollowersWithClock(index uint64) []*v1.Member {
+	return slices.DeleteFunc(slices.Clone(c.membership.members), func(member *v1.Member) bool {
+		p := c.findPeer(member.Name)
+		if !member.Voter || p == nil || c.now-p.lastProbeAt > statusTimeout || c.leadership.acknowledged[member.RaftId].GetIndex() < index {
+			return true
+		}
+		return !p.lastProbe.GetActive() || !p.lastProbe.GetClockConfirmed() || p.lastProbe.GetWriteSlow()
+	})
 }

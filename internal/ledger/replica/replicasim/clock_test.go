@@ -130,3 +130,39 @@ func TestStoppedLearnerDoesNotStopLedgerTime(t *testing.T) {
 		require.InDelta(t, s.GetTrueTimeMs(), clock.TimeMs, consent.MaxClockOffsetMs)
 	})
 }
+
+// raiseDelay raises a one-way delay in steps, because a single step would exceed the election timeout.
+func (s *simulation) raiseDelay(delay time.Duration, setDelay func(time.Duration)) {
+	for step := range 10 {
+		setDelay(delay * time.Duration(step+1) / 10)
+		s.RunFor(300 * time.Millisecond)
+	}
+}
+
+func TestDistantLeaderTransfersToAVoterThatConfirmsTheClock(t *testing.T) {
+	for _, delay := range []time.Duration{280 * time.Millisecond, 600 * time.Millisecond} {
+		forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+			distant := s.FindLeader()
+			s.raiseDelay(delay, func(delay time.Duration) { s.Network.NodeDelays = map[string]time.Duration{distant.Name: delay} })
+			for range 100 {
+				s.ScheduleAction(requestTimeout, distant.ProposeCommands([]*v1.Command{s.newEnrollment(s.newID())}, func([]*v1.Result) {}))
+				s.RunFor(100 * time.Millisecond)
+			}
+			clock := s.readClock(s.FindLeader())
+			require.True(t, clock.ClockConfirmed)
+			require.InDelta(t, s.GetTrueTimeMs(), clock.TimeMs, consent.MaxClockOffsetMs)
+			s.Network.NodeDelays = nil
+		})
+	}
+}
+
+func TestLeaderStaysIfNoVoterConfirmsTheClock(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		term := s.FindLeader().GetStatus().GetTerm()
+		s.raiseDelay(280*time.Millisecond, func(delay time.Duration) { s.Network.MinDelay = delay })
+		s.RunFor(30 * time.Second)
+		require.False(t, s.readClock(s.Replicas[0]).ClockConfirmed)
+		require.Equal(t, term, s.FindLeader().GetStatus().GetTerm())
+		s.Network.MinDelay = 0
+	})
+}
