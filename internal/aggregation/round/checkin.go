@@ -3,6 +3,7 @@ package round
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -15,7 +16,7 @@ func (a *Aggregator) visitStudy(ctx context.Context, s *session, request *protoc
 	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(request.Study)
 	if study == nil {
-		outcome.Code, outcome.Appointment = protocol.CodeUnknownStudy, newRetryAppointment(unknownStudyDelayMs, unknownStudyDelayMs)
+		outcome.Code, outcome.Appointment = protocol.CodeUnknownStudy, newRetryAppointment(unknownStudyDelayMs, unknownStudyDelayMs, rand.Float64())
 		return outcome, nil
 	}
 	v := visit{session: s}
@@ -60,7 +61,7 @@ func (a *Aggregator) visitStudy(ctx context.Context, s *session, request *protoc
 		if !s.isReplyFull && timeMs > v.OpenMs+maxPushIntervalMs && v.schedule.unavailableCount.Add(1) > int64(v.CohortSize/v.serverCount/outageDivisor) {
 			v.schedule.outageEndMs.Store(timeMs)
 		}
-		outcome.Appointment = newRetryAppointment(minRetryMs, v.DurationMs)
+		outcome.Appointment = newRetryAppointment(minRetryMs, v.DurationMs, v.Draw.Time)
 		return outcome, nil
 	}
 	outcome.Appointment = a.newAppointment(&v, v.schedule.BookNext(v.Visit, outcome.Code == "", timeMs), timeMs)

@@ -48,9 +48,11 @@ func RefuseOverload() *protocol.Refusal {
 	return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator is at capacity")
 }
 
-// newRetryAppointment returns an appointment at any aggregator, after at least minDelayMs.
-func newRetryAppointment(minDelayMs, roundMs int64) protocol.Appointment {
-	return protocol.Appointment{DelayMs: uint32(minDelayMs + rand.Int64N(max(retryJitterMs, roundMs/16))), WindowMs: uint32(roundMs), RoundMs: uint32(roundMs)}
+// newRetryAppointment returns an appointment at any aggregator, after at least minDelayMs. fraction is uniform in [0, 1).
+// The jitter is at most an eighth of the round, so that the retry is still in its first half.
+func newRetryAppointment(minDelayMs, roundMs int64, fraction float64) protocol.Appointment {
+	jitterMs := int64(fraction * float64(min(max(retryJitterMs, roundMs/16), roundMs/8)))
+	return protocol.Appointment{DelayMs: uint32(minDelayMs + jitterMs), WindowMs: uint32(roundMs), RoundMs: uint32(roundMs)}
 }
 
 var outcomeMessages = map[protocol.RefusalCode]string{
@@ -67,7 +69,10 @@ func convertOutcome(outcome protocol.StudyOutcome) *protocol.Refusal {
 	case protocol.CodeUnknownStudy:
 		return newRefusal(outcome.Code, "study %d does not exist", outcome.Study)
 	case protocol.CodeUnavailable:
-		return newTemporaryRefusal(outcome.Code, "this aggregator cannot fetch the round's model, or cannot reach its coordinator")
+		return &protocol.Refusal{
+			Code: outcome.Code, Message: "this aggregator cannot fetch the round's model, or cannot reach its coordinator",
+			RetryAfterMs: minRetryMs + (int64(outcome.Appointment.DelayMs)-minRetryMs)%retryJitterMs,
+		}
 	default:
 		return &protocol.Refusal{
 			Code: outcome.Code, Message: outcomeMessages[outcome.Code], RetryAfterMs: int64(outcome.Appointment.DelayMs), Appointment: &outcome.Appointment,

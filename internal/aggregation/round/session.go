@@ -64,14 +64,19 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 	s.stayMs, s.encodings = request.StayMs, request.Encodings&a.config.View.GetPresence().GetCommonEncodings()
 	header := protocol.SessionReply{Token: s.token, GrantPosition: a.config.View.GetGrantPosition(s.device)}
 	var reply Reply
-	var isServed, isUnavailable bool
+	var isServed bool
+	var unavailable *protocol.Refusal
 	part := header.AppendHeader(make([]byte, 0, 256))
 	for i := range request.Studies {
 		outcome, task := a.visitStudy(ctx, &s, &request.Studies[i])
 		if outcome.Appointment.RoundMs == 0 {
 			continue
 		}
-		isServed, isUnavailable = isServed || outcome.Code != protocol.CodeUnavailable, isUnavailable || outcome.Code == protocol.CodeUnavailable
+		if outcome.Code == protocol.CodeUnavailable {
+			unavailable = convertOutcome(outcome)
+		} else {
+			isServed = true
+		}
 		outcome.Encodings = s.encodings
 		if part = outcome.AppendPrefix(part, len(task)); outcome.Assignment != nil {
 			reply, part = Reply{append(reply.Parts, part, task), true, s.downloads}, part[len(part):]
@@ -83,8 +88,8 @@ func (a *Aggregator) CheckInSession(ctx context.Context, request *protocol.Sessi
 		return Reply{}, refusal
 	}
 	// A device changes its aggregator only after the refusal of a whole request.
-	if isUnavailable && !isServed {
-		return Reply{}, convertOutcome(protocol.StudyOutcome{Code: protocol.CodeUnavailable})
+	if unavailable != nil && !isServed {
+		return Reply{}, unavailable
 	}
 	reply.Parts = append(reply.Parts, part)
 	header.AppendHeader(reply.Parts[0][:0])
