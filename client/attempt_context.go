@@ -34,8 +34,6 @@ type attemptLimits struct {
 	// onSlow, if set, is called once after slowTimeout. It must not block.
 	onSlow      func()
 	slowTimeout time.Duration
-	// isConnected, if not nil, follows whether the attempt has a connection.
-	isConnected *atomic.Bool
 }
 
 // attemptContext is the context of one attempt. It ends when the attempt stops making progress.
@@ -102,9 +100,6 @@ func (a *attemptContext) recordWrite(byteCount int) {
 }
 
 func (a *attemptContext) setConnected(isConnected bool) {
-	if a.limits.isConnected != nil {
-		a.limits.isConnected.Store(isConnected)
-	}
 	a.recordProgress(func() { a.isConnected, a.wasDialed, a.unansweredBytes = isConnected, isConnected, 0 })
 }
 

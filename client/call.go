@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -114,11 +115,11 @@ type call struct {
 // orderServers returns the servers in the order of the call's attempts. The order is random
 // among those of one kind, so that the load of a failed server spreads evenly.
 func (c *call) orderServers(group serverGroup, prefersGateways bool) ([]*server, error) {
-	gateways, preferredCount := shuffleServers(group.gateways), 0
+	gateways, preferredCount := c.shuffleServers(group.gateways), 0
 	if prefersGateways {
 		preferredCount = group.countPreferredGateways()
 	}
-	servers := slices.Concat(gateways[:preferredCount], shuffleServers(group.listed), gateways[preferredCount:], shuffleServers(group.fallbacks))
+	servers := slices.Concat(gateways[:preferredCount], c.shuffleServers(group.listed), gateways[preferredCount:], c.shuffleServers(group.fallbacks))
 	firstIndex := 0
 	if c.firstServer != "" {
 		firstIndex = slices.Index(servers, group.findServer(c.firstServer, c.firstServerOffset))
@@ -138,8 +139,19 @@ func (c *call) orderServers(group serverGroup, prefersGateways bool) ([]*server,
 	return slices.Insert(slices.Delete(servers, firstIndex, firstIndex+1), 0, first), nil
 }
 
-func shuffleServers(servers []*server) []*server {
+// shuffleServers returns a random order. For a pooled call to the ledger, servers with a shorter backlog come first.
+func (c *call) shuffleServers(servers []*server) []*server {
 	servers = slices.Clone(servers)
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	if c.link != nil || c.isDeviceCall {
+		return servers
+	}
+	backlogs := make(map[*server]int64, len(servers))
+	for _, s := range servers {
+		for _, queue := range c.listQueues(s) {
+			backlogs[s] += queue.getBacklog()
+		}
+	}
+	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(backlogs[a], backlogs[b]) })
 	return servers
 }

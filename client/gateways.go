@@ -6,8 +6,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// hasManyGateways reports whether the gateways carry a load that the voters cannot. A backlog that
-// moved on to the voters would saturate the leader, and so sustain itself. See journal/gateways.md.
+// hasManyGateways reports whether the gateways carry a load that the voters cannot. See journal/gateways.md.
 func (g serverGroup) hasManyGateways() bool { return len(g.gateways) > maxOpenAttemptCount }
 
 // countPreferredGateways returns how many gateways a call tries before the voters. With one, the voters
@@ -19,41 +18,68 @@ func (g serverGroup) countPreferredGateways() int {
 	return min(len(g.gateways), 2)
 }
 
-// gatewayEvidence is what a call's attempts have shown about the gateways.
-type gatewayEvidence struct {
-	// usesManyGateways is set if the call prefers gateways, and its group hasManyGateways.
-	usesManyGateways bool
-	// hasRefusal is set once one has answered with a retryable error.
-	hasRefusal bool
-	// remainingFailureCount becomes the number of gateways whenever one accepts or sheds a connection.
-	// After that many attempts have failed to connect, they count as down instead of busy.
-	remainingFailureCount int
-}
-
 func isVoter(s *server) bool { return !protocol.IsGateway(s.Name) }
 
-// avoidsVoters reports whether the gateways are only slow. One that reaches no majority refuses.
-func (r *retryState) avoidsVoters() bool {
-	return r.usesManyGateways && !r.hasRefusal && (r.remainingFailureCount > 0 || r.countConnectedGateways() > 0)
+// writeRotation selects the servers of a consent write's overlapping attempts. A client cannot distinguish a busy gateway
+// from one that is paused or partitioned from the voters, so attempts at gateways never count toward a majority.
+type writeRotation struct {
+	servers []*server
+	// idleIndexes are the servers without an open attempt, least recently tried first.
+	idleIndexes []int
+	// majorityCount is a majority of the voters.
+	majorityCount, openVoterCount, openGatewayCount int
+	hasManyGateways, wasLastAttemptAtGateway        bool
 }
 
-// countConnectedGateways counts the open attempts whose request a gateway has accepted.
-func (r *retryState) countConnectedGateways() (count int) {
-	for index, s := range r.servers {
-		if !isVoter(s) && r.isConnected[index].Load() {
-			count++
+func newWriteRotation(servers []*server, hasManyGateways bool) *writeRotation {
+	r, voterCount := &writeRotation{servers: servers, hasManyGateways: hasManyGateways}, 0
+	for index, s := range servers {
+		if r.idleIndexes = append(r.idleIndexes, index); isVoter(s) {
+			voterCount++
 		}
 	}
-	return count
+	r.majorityCount = voterCount/2 + 1
+	return r
 }
 
-func (r *retryState) recordGatewayFailure(result attemptResult) {
-	avoidedVoters := r.avoidsVoters()
-	r.hasRefusal, r.remainingFailureCount = r.hasRefusal || result.Answered, max(r.remainingFailureCount-1, 0)
-	if result.wasConnected || result.wasShed {
-		r.remainingFailureCount = len(slices.DeleteFunc(slices.Clone(r.servers), isVoter))
+func (r *writeRotation) countOpenAttempts() int { return r.openVoterCount + r.openGatewayCount }
+
+// takeServer returns the index of the next attempt's server, or -1 if no further attempt may be open.
+// A write that isOverdue has at most one attempt at a gateway, and sends at least every second attempt to a voter.
+func (r *writeRotation) takeServer(isOverdue bool) int {
+	// Attempts at a majority of the voters include one at a member of any majority that can commit.
+	maxVoterCount := min(r.majorityCount, maxOpenAttemptCount)
+	allowsVoter, allowsGateway := r.openVoterCount < maxVoterCount, r.openGatewayCount < 2
+	if isOverdue {
+		allowsGateway = r.openGatewayCount == 0 && (!allowsVoter || !r.wasLastAttemptAtGateway)
+	} else if r.hasManyGateways && !allowsGateway {
+		return -1
 	}
-	if avoidedVoters && !r.avoidsVoters() {
-		r.rotationIndex = max(0, slices.IndexFunc(r.servers, isVoter))
+	idleIndex := slices.IndexFunc(r.idleIndexes, func(index int) bool {
+		if isVoter(r.servers[index]) {
+			return allowsVoter
+		}
+		return allowsGateway
+	})
+	if idleIndex < 0 || r.countOpenAttempts() >= max(maxOpenAttemptCount, maxVoterCount+1) {
+		return -1
+	}
+	index := r.idleIndexes[idleIndex]
+	r.idleIndexes, r.wasLastAttemptAtGateway = slices.Delete(r.idleIndexes, idleIndex, idleIndex+1), !isVoter(r.servers[index])
+	r.addOpenAttempts(index, 1)
+	return index
+}
+
+// returnServer records the end of the attempt at index.
+func (r *writeRotation) returnServer(index int) {
+	r.idleIndexes = append(r.idleIndexes, index)
+	r.addOpenAttempts(index, -1)
+}
+
+func (r *writeRotation) addOpenAttempts(index, count int) {
+	if isVoter(r.servers[index]) {
+		r.openVoterCount += count
+	} else {
+		r.openGatewayCount += count
 	}
 }

@@ -3,11 +3,10 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -26,68 +25,65 @@ func addTenGateways(cluster protocol.Cluster) *protocol.Cluster {
 	return &cluster
 }
 
-// handshakeOnlyConn discards everything after the ClientHello, so its request is never answered.
-type handshakeOnlyConn struct {
-	net.Conn
-	hasWritten atomic.Bool
+// dialSilentServer is the dial of a paused process: the kernel accepts the connection, and no byte is answered.
+func dialSilentServer() (net.Conn, error) {
+	local, remote := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, remote) }()
+	return local, nil
 }
 
-func (c *handshakeOnlyConn) Write(data []byte) (int, error) {
-	if c.hasWritten.Swap(true) {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
+func dialStoppedServer() (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+
+func dialSheddingServer() (net.Conn, error) {
+	local, remote := net.Pipe()
+	time.AfterFunc(600*time.Millisecond, func() { _ = remote.Close() })
+	return local, nil
 }
 
-func TestWriteReachesVotersBehindFailedGatewaysButNotBehindBusyOnes(t *testing.T) {
-	t.Parallel()
+// listVoterDialTimes returns the virtual times at which a write dials a voter in its first 50 s.
+func listVoterDialTimes(t *testing.T, gatewayCount int, dialGateway, dialVoter func() (net.Conn, error)) (dialTimes []time.Duration) {
 	cluster := addTenGateways(*startMockExchange(t).cluster)
-	for _, areBusy := range []bool{true, false} {
-		ctx, cancel := context.WithCancel(t.Context())
+	cluster.Gateways = cluster.Gateways[:gatewayCount]
+	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
-		var dialsVoter []bool
-		c, err := client.New(cluster, client.Options{AttemptTimeout: 500 * time.Millisecond, Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		startTime := time.Now()
+		c, err := client.New(cluster, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			if strings.HasPrefix(address, "gateway") {
+				return dialGateway()
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if dialsVoter = append(dialsVoter, !strings.HasPrefix(address, "gateway")); len(dialsVoter) == 4 {
-				cancel()
-			}
-			if !areBusy {
-				return nil, syscall.ECONNREFUSED
-			}
-			conn, err := net.Dial("tcp", cluster.Ledgers[0].Address)
-			return &handshakeOnlyConn{Conn: conn}, err
+			dialTimes = append(dialTimes, time.Since(startTime))
+			return dialVoter()
 		}})
 		require.NoError(t, err)
-		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
-		cancel()
-		require.ErrorIs(t, err, context.Canceled)
-		require.Equal(t, !areBusy, slices.Contains(dialsVoter, true))
-	}
-}
-
-func TestWriteReachesVotersAfterBusyGatewaysFail(t *testing.T) {
-	cluster := addTenGateways(*startMockExchange(t).cluster)
-	// Three gateways shed a connection, and then all are stopped.
-	synctest.Test(t, func(t *testing.T) {
-		var dialCount atomic.Int64
-		var hasDialedVoter atomic.Bool
-		c, err := client.New(cluster, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
-			if !strings.HasPrefix(address, "gateway") {
-				hasDialedVoter.Store(true)
-			}
-			if dialCount.Add(1) > 3 {
-				return nil, syscall.ECONNREFUSED
-			}
-			local, remote := net.Pipe()
-			time.AfterFunc(600*time.Millisecond, func() { _ = remote.Close() })
-			return local, nil
-		}})
-		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
 		defer cancel()
 		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
 		require.Error(t, err)
-		require.True(t, hasDialedVoter.Load())
 	})
+	return dialTimes
+}
+
+func TestWriteReachesAMajorityOfTheVotersBehindSilentGateways(t *testing.T) {
+	for gatewayCount, expectedMs := range map[int]int64{1: 750, 2: 1500, 3: 1500, 4: 3500, 10: 3500} {
+		dialTimes := listVoterDialTimes(t, gatewayCount, dialSilentServer, dialSilentServer)
+		require.Len(t, dialTimes, 2, "gatewayCount is %d", gatewayCount)
+		require.Equal(t, expectedMs, dialTimes[0].Milliseconds())
+		require.Less(t, dialTimes[1], 5*time.Second)
+	}
+}
+
+func TestWriteReachesAVoterBehindGatewaysThatShedConnections(t *testing.T) {
+	dialTimes := listVoterDialTimes(t, 10, dialSheddingServer, dialSilentServer)
+	require.NotEmpty(t, dialTimes)
+	require.Less(t, dialTimes[0], 3500*time.Millisecond)
+}
+
+func TestStoppedGatewaysDoNotDelayTheRetriesAtVoters(t *testing.T) {
+	dialTimes := listVoterDialTimes(t, 10, dialStoppedServer, dialStoppedServer)
+	require.Greater(t, len(dialTimes), 10)
+	for i, previous := range dialTimes[:len(dialTimes)-1] {
+		require.LessOrEqual(t, dialTimes[i+1]-previous, 4*time.Second)
+	}
 }

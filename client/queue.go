@@ -25,6 +25,8 @@ var errQueueTimeout = errors.New("no pooled connection became free")
 type attemptQueue struct {
 	// slots has one element per attempt in progress, and evictions one per queued attempt that may fail.
 	slots, evictions chan struct{}
+	// waiterCount attempts wait for a slot.
+	waiterCount atomic.Int64
 	// lastFailure is the last attempt that got no answer.
 	lastFailure atomic.Pointer[Attempt]
 }
@@ -33,16 +35,25 @@ func newAttemptQueue(slotCount int) *attemptQueue {
 	return &attemptQueue{slots: make(chan struct{}, slotCount), evictions: make(chan struct{}, slotCount*evictionsPerFailure)}
 }
 
+// listQueues returns the queues of a pooled attempt at target, in the order in which it takes their slots.
+func (c *call) listQueues(target *server) []*attemptQueue {
+	if c.isAudit {
+		return []*attemptQueue{target.auditQueue, target.queue}
+	}
+	return []*attemptQueue{target.queue}
+}
+
 // sendPooledAttempt waits for a connection before it signs the request or starts its
 // timeout. Otherwise a backlog would never drain: each queued attempt would time out,
 // close the connection that it had just received, and sign again.
 func (r *retryState) sendPooledAttempt(ctx context.Context, target *server, limits attemptLimits, result *attemptResult) {
-	queues := []*attemptQueue{target.queue}
-	if r.isAudit {
-		queues = []*attemptQueue{target.auditQueue, target.queue}
+	queues, queueTimeout := r.listQueues(target), queueTimeoutFactor*r.client.options.AttemptTimeout
+	// A read has no overlapping attempts, so it must leave the queues of the preferred gateways to reach a voter.
+	if !isVoter(target) && !r.isConsentWrite && !r.pinned && r.maxAttempts == 0 && result.Number <= maxOpenAttemptCount {
+		queueTimeout = r.client.options.AttemptTimeout
 	}
 	for _, queue := range queues {
-		err := queue.acquireSlot(ctx, result.StartTime, queueTimeoutFactor*r.client.options.AttemptTimeout)
+		err := queue.acquireSlot(ctx, result.StartTime, queueTimeout, limits)
 		result.SendTime = time.Now()
 		if err != nil {
 			result.ReplyTime, result.Answered, result.Err, result.isRetryable = result.SendTime, false, err, true
@@ -68,12 +79,17 @@ func (q *attemptQueue) recordFailure(failure Attempt) {
 	}
 }
 
-// acquireSlot may fail if the server leaves another attempt unanswered after startTime.
-func (q *attemptQueue) acquireSlot(ctx context.Context, startTime time.Time, timeout time.Duration) error {
+// acquireSlot may fail if the server leaves another attempt unanswered after startTime. The wait counts toward limits.slowTimeout.
+func (q *attemptQueue) acquireSlot(ctx context.Context, startTime time.Time, timeout time.Duration, limits attemptLimits) error {
 	select {
 	case q.slots <- struct{}{}:
 		return nil
 	default:
+	}
+	q.waiterCount.Add(1)
+	defer q.waiterCount.Add(-1)
+	if limits.onSlow != nil {
+		defer time.AfterFunc(limits.slowTimeout, limits.onSlow).Stop()
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
@@ -93,6 +109,14 @@ func (q *attemptQueue) acquireSlot(ctx context.Context, startTime time.Time, tim
 		}
 	}
 	return nil
+}
+
+// getBacklog returns the number of attempts that must end before a new one gets a slot.
+func (q *attemptQueue) getBacklog() int64 {
+	if len(q.slots) < cap(q.slots) {
+		return 0
+	}
+	return 1 + q.waiterCount.Load()
 }
 
 func (q *attemptQueue) releaseSlot() { <-q.slots }

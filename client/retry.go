@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,8 +28,8 @@ type sendFunc func(*attemptContext) error
 // attemptResult is an Attempt with what the retry policy needs to know of it.
 type attemptResult struct {
 	Attempt
-	serverIndex                                                          int
-	isRetryable, wasDialed, wasConnected, wasSlow, wasShed, hasDelivered bool
+	serverIndex                                            int
+	isRetryable, wasDialed, wasSlow, wasShed, hasDelivered bool
 }
 
 // retryState is the progress of one call.
@@ -46,9 +45,6 @@ type retryState struct {
 	failureCount, timeoutCount int
 	congestionCount            int
 	serverErrors               []error
-	// isConnected has, for each server, whether an open attempt has a connection to it.
-	isConnected []atomic.Bool
-	gatewayEvidence
 }
 
 // retryCall runs send until it succeeds, fails with a final error, or ctx ends.
@@ -67,9 +63,8 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 	if r.servers, err = r.orderServers(group, prefersGateways); err != nil {
 		return err
 	}
-	r.isConnected, r.usesManyGateways = make([]atomic.Bool, len(r.servers)), prefersGateways && group.hasManyGateways()
 	if r.isConsentWrite && r.maxAttempts != 1 {
-		return r.runOverlappingAttempts(ctx)
+		return r.runOverlappingAttempts(ctx, group.hasManyGateways())
 	}
 	for ctx.Err() == nil {
 		if r.checkAttempt != nil {
@@ -99,9 +94,6 @@ func (r *retryState) isCongested() bool {
 func (r *retryState) selectNextServer() int {
 	if r.pinned {
 		return 0
-	}
-	for isVoter(r.servers[r.rotationIndex%len(r.servers)]) && r.avoidsVoters() {
-		r.rotationIndex++
 	}
 	r.rotationIndex++
 	return (r.rotationIndex - 1) % len(r.servers)
@@ -140,8 +132,6 @@ func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, li
 		Attempt:     Attempt{Operation: r.operation, Server: target.Name, Number: number, StartTime: now, SendTime: now, Answered: true},
 		serverIndex: serverIndex,
 	}
-	limits.isConnected = &r.isConnected[serverIndex]
-	defer limits.isConnected.Store(false)
 	if r.link == nil {
 		r.sendPooledAttempt(ctx, target, limits, &result)
 	} else {
@@ -161,7 +151,7 @@ func (r *retryState) sendAttempt(attempt *attemptContext, result *attemptResult)
 		result.Err = context.Cause(attempt)
 	}
 	attempt.releaseResources()
-	result.wasConnected, result.wasSlow, result.hasDelivered = attempt.isConnected, attempt.isSlow, attempt.hasDelivered
+	result.wasSlow, result.hasDelivered = attempt.isSlow, attempt.hasDelivered
 	result.wasDialed, result.wasShed = attempt.wasDialed, attempt.wasShed
 }
 
@@ -173,9 +163,6 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 	}
 	if !result.isRetryable {
 		return
-	}
-	if !isVoter(r.servers[result.serverIndex]) {
-		r.recordGatewayFailure(result)
 	}
 	r.failureCount++
 	if errors.Is(result.Err, errAttemptTimeout) {

@@ -34,8 +34,7 @@ const (
 type openAttempts struct {
 	*retryState
 	startTime time.Time
-	isOpen    []bool
-	openCount int
+	rotation  *writeRotation
 	// extendedIndex is the replica of the only attempt with the longest timeout, or -1. That attempt keeps
 	// its position in the replica's queue. The others are replaced sooner, in case an outage has lost it.
 	extendedIndex int
@@ -43,7 +42,7 @@ type openAttempts struct {
 	connectedTimeoutCount int
 	// wasRefused is set once a replica has answered with a retryable error.
 	wasRefused bool
-	// isMajorityDown is set while the last attempts at most replicas were refused connections. That explains the others' silence.
+	// isMajorityDown is set while the last attempts at most voters were refused connections. That explains the others' silence.
 	isMajorityDown atomic.Bool
 	results        chan attemptResult
 	slowSignals    chan struct{}
@@ -51,24 +50,32 @@ type openAttempts struct {
 
 // runOverlappingAttempts starts another attempt whenever one fails or is slow.
 // Replacing a slow attempt would discard its progress and its position in the replica's queue.
-func (r *retryState) runOverlappingAttempts(parent context.Context) error {
+func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGateways bool) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	o := &openAttempts{
-		retryState: r, startTime: time.Now(), isOpen: make([]bool, len(r.servers)), extendedIndex: -1,
+		retryState: r, startTime: time.Now(), rotation: newWriteRotation(r.servers, hasManyGateways), extendedIndex: -1,
 		results: make(chan attemptResult), slowSignals: make(chan struct{}, 1),
 	}
+	if r.pinned {
+		o.rotation.idleIndexes = []int{0}
+	}
 	o.startAttempt(ctx)
-	var retryTime <-chan time.Time
+	var retryTime, overdueTime <-chan time.Time
+	if hasManyGateways {
+		overdueTime = time.After(r.client.getSlowLinkTimeout())
+	}
 	var final *attemptResult
-	for o.openCount > 0 || (ctx.Err() == nil && r.attemptCount != r.maxAttempts) {
+	for o.rotation.countOpenAttempts() > 0 || (ctx.Err() == nil && r.attemptCount != r.maxAttempts) {
 		var done <-chan struct{}
-		if o.openCount == 0 {
+		if o.rotation.countOpenAttempts() == 0 {
 			done = ctx.Done()
 		}
 		select {
 		case <-done:
 		case <-o.slowSignals:
+			o.startAttempt(ctx)
+		case <-overdueTime:
 			o.startAttempt(ctx)
 		case <-retryTime:
 			retryTime = nil
@@ -84,7 +91,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 				*final, result = result, *final // A receipt proves the commit, whatever another replica answered.
 			}
 			r.recordResult(ctx, result)
-			o.isMajorityDown.Store(o.countStoppedServers() > len(o.servers)/2)
+			o.isMajorityDown.Store(o.countStoppedVoters() >= o.rotation.majorityCount)
 			if retryTime == nil {
 				retryTime = time.After(o.computeWriteDelay(result.Attempt))
 			}
@@ -102,26 +109,25 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 	if o.beforeWriteAttempt != nil {
 		o.beforeWriteAttempt()
 	}
-	// Attempts at a majority of the replicas include one at a member of any majority that can commit.
-	isFull := o.openCount == min(len(o.servers)/2+1, maxOpenAttemptCount) || o.pinned && o.openCount > 0
-	// A write that two gateways hold waits for the ledger, and a third copy would only add to its backlog.
-	isFull = isFull || o.avoidsVoters() && o.countConnectedGateways() >= 2
-	if ctx.Err() != nil || isFull || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
+	if ctx.Err() != nil || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
 		return
 	}
-	index := o.selectNextServer()
-	for o.isOpen[index] {
-		index = o.selectNextServer()
-	}
 	timeout := o.client.getSlowLinkTimeout()
+	index := o.rotation.takeServer(time.Since(o.startTime) >= timeout)
+	if index < 0 {
+		return
+	}
 	limits := attemptLimits{
 		dialTimeout: timeout, handshakeTimeout: growTimeout(timeout, queueTimeoutDoublings+o.connectedTimeoutCount),
 		replyTimeout: growTimeout(timeout, o.connectedTimeoutCount) + o.extraTimeout,
 		slowTimeout:  o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt,
 		// One refusal tells the caller the cause of the delay. Each further one would only cost a handshake.
-		waitsForMajority: o.wasRefused || o.openCount > 0, isMajorityDown: &o.isMajorityDown,
+		waitsForMajority: o.wasRefused || o.rotation.countOpenAttempts() > 1, isMajorityDown: &o.isMajorityDown,
 	}
-	if o.extendedIndex < 0 && !o.pinned && len(o.servers) > 1 {
+	if !isVoter(o.servers[index]) && o.rotation.openGatewayCount > 1 {
+		// Only one attempt waits in a gateway's queue, so that the others can go to voters.
+		limits.handshakeTimeout = timeout
+	} else if o.extendedIndex < 0 && !o.pinned && len(o.servers) > 1 {
 		o.extendedIndex, limits.dialTimeout = index, growTimeout(timeout, o.timeoutCount/timeoutsPerDialDoubling)
 		limits.handshakeTimeout = growTimeout(timeout, maxTimeoutDoublings)
 		limits.replyTimeout = limits.handshakeTimeout + o.extraTimeout
@@ -131,15 +137,13 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 		limits.dialTimeout, limits.handshakeTimeout = min(limits.dialTimeout, maxTimeout), min(limits.handshakeTimeout, maxTimeout)
 		limits.replyTimeout = min(limits.replyTimeout, maxTimeout+o.extraTimeout)
 	}
-	o.isOpen[index] = true
-	o.openCount++
 	o.attemptCount++
 	go func(number int) { o.results <- o.runAttempt(ctx, index, number, limits) }(o.attemptCount)
 }
 
-func (o *openAttempts) countStoppedServers() (count int) {
-	for _, err := range o.serverErrors {
-		if errors.Is(err, syscall.ECONNREFUSED) {
+func (o *openAttempts) countStoppedVoters() (count int) {
+	for index, err := range o.serverErrors {
+		if isVoter(o.servers[index]) && errors.Is(err, syscall.ECONNREFUSED) {
 			count++
 		}
 	}
@@ -149,7 +153,7 @@ func (o *openAttempts) countStoppedServers() (count int) {
 func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
 	bound := min(time.Since(o.startTime)/writeAgeDivisor, maxWriteRetryBound)
 	if o.isMajorityDown.Load() {
-		bound = max(bound, time.Duration(o.openCount)*outageRetryBound)
+		bound = max(bound, time.Duration(o.rotation.countOpenAttempts())*outageRetryBound)
 	}
 	if bound <= firstRetryBound || errors.Is(failed.Err, errAttemptTimeout) {
 		return o.computeDelay(failed)
@@ -165,8 +169,7 @@ func (o *openAttempts) signalSlowAttempt() {
 }
 
 func (o *openAttempts) closeAttempt(result attemptResult) {
-	o.isOpen[result.serverIndex] = false
-	o.openCount--
+	o.rotation.returnServer(result.serverIndex)
 	o.wasRefused = o.wasRefused || result.Answered
 	if o.extendedIndex == result.serverIndex {
 		o.extendedIndex = -1

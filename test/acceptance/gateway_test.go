@@ -1,7 +1,9 @@
 package acceptance
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +43,20 @@ func TestGatewaysServePatientsAndNeverAnswerFromStaleState(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
 	}
+}
+
+func TestRevocationPassesPausedGatewaysAndAPausedVoter(t *testing.T) {
+	e := startExchange(t, localcluster.Options{AggregatorCount: 1, GatewayCount: 4})
+	member := e.addMember(protocol.Ed25519)
+	for _, name := range append(e.ListGateways(), "ledger-0") {
+		require.NoError(t, e.PauseNode(name))
+		defer func() { require.NoError(t, e.ResumeNode(name)) }()
+	}
+	// An attempt that waits for a TLS handshake ends after 56 s.
+	ctx, cancel := context.WithTimeout(e.Context, 50*time.Second)
+	defer cancel()
+	startTime := time.Now()
+	_, err := member.Revoke(ctx, e.study.GetId())
+	require.NoError(t, err)
+	t.Logf("the revocation took %v", time.Since(startTime))
 }

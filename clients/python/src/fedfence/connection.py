@@ -89,7 +89,7 @@ class Connection(http.client.HTTPConnection):
         self.is_token_random = False
         self._link = link
         self._revoked_count = 0
-        self.was_dialed = self.has_connected = self.was_shed = self._is_aborted = False
+        self.was_dialed = self.was_shed = self._is_aborted = False
 
     def connect(self) -> None:
         link, start_time = self._link, time.monotonic()
@@ -114,7 +114,6 @@ class Connection(http.client.HTTPConnection):
             if may_be_declined and isinstance(error, ConnectionResetError | ssl.SSLEOFError | ssl.SSLZeroReturnError):
                 raise HandshakeDeclinedError from error
             raise
-        self.has_connected = True
         self.progress_time = time.monotonic()
         link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
 

@@ -1,6 +1,7 @@
 """Retries and failover across the servers of one role."""
 
 import http.client
+import itertools
 import math
 import queue
 import random
@@ -14,7 +15,7 @@ from typing import TypeVar
 
 from fedfence.connection import Connection, Link
 from fedfence.errors import UnavailableError
-from fedfence.rotation import Rotation
+from fedfence.rotation import WriteRotation
 from fedfence.server_list import Server
 
 _MIN_RETRY_DELAY_SECONDS = 0.1
@@ -22,8 +23,6 @@ _FIRST_RETRY_BOUND_SECONDS = 0.5
 _MAX_DOUBLING_COUNT = 5
 # Multiples of the attempt timeout after which a consent write tries another replica, and replaces an attempt.
 _SLOW_WRITE_FACTOR = 0.75
-# A backlog's connections must not grow with the number of gateways.
-_MAX_OPEN_ATTEMPT_COUNT = 3
 _WRITE_TIMEOUT_FACTOR = 3.5
 # The timeout of a write's TLS handshake, which waits in the queue of a busy replica, is doubled this often.
 _QUEUE_DOUBLING_COUNT = 4
@@ -103,9 +102,8 @@ class ServerGroup:
         """
         errors: dict[Server, str] = {}
         failure_count = timeout_count = congestion_count = 0
-        rotation = Rotation(self._order_servers(kept_connection.server.name if kept_connection else first_server_name))
-        while True:
-            server = rotation.take_server()
+        servers = self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
+        for server in itertools.cycle(servers):
             check_cancellation()
             if time.monotonic() >= deadline:
                 break
@@ -118,7 +116,6 @@ class ServerGroup:
                 is_kept = keep_connection
                 return result
             except _RETRYABLE_ERRORS as error:
-                _return_server(rotation, server, connection, error)
                 retry_time = self._record_failure(server, error, errors, failure_count)
                 timeout_count += isinstance(error, TimeoutError)
                 congestion_count += isinstance(error, TimeoutError) or connection.was_shed
@@ -152,26 +149,30 @@ class ServerGroup:
                 except Exception as error:
                     results.put((connection, error))
 
-        rotation, retry_time = Rotation(self._order_servers("")), 0.0
+        servers = self._order_servers("")
+        rotation, retry_time = WriteRotation(servers), 0.0
         errors: dict[Server, str] = {}
         is_stopped: dict[Server, bool] = {}
         attempts: list[Connection] = []
         extended_attempt: Connection | None = None
         first_time, timeout_count, dialed_timeout_count, was_refused = time.monotonic(), 0, 0, False
-        # Attempts at a majority of the replicas include one at a member of any majority that can commit.
-        majority_count = len(rotation.idle_servers) // 2 + 1
-        max_open_count = min(majority_count, _MAX_OPEN_ATTEMPT_COUNT)
+        overdue_seconds = _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
             while (now := time.monotonic()) < deadline:
                 if check_write:
                     check_write()
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
-                can_start = len(attempts) < max_open_count
-                if can_start and now >= start_time:
-                    connection, retry_time = Connection(self._link, rotation.take_server()), math.inf
+                server = rotation.find_server(is_overdue=now - first_time >= overdue_seconds)
+                if server and now >= start_time:
+                    connection, retry_time = Connection(self._link, server), math.inf
+                    rotation.take_server(server)
                     connection.waits_for_majority = was_refused or bool(attempts)
-                    if extended_attempt in attempts or max_open_count == 1:
+                    if server.is_gateway and rotation.open_gateway_count > 1:
+                        # Only one attempt waits in a gateway's queue, so that the others can go to voters.
+                        self._set_write_timeouts(connection, 0, 0)
+                        connection.handshake_timeout_seconds = overdue_seconds
+                    elif extended_attempt in attempts or len(servers) == 1:
                         self._set_write_timeouts(connection, 0, dialed_timeout_count)
                     else:
                         # One attempt keeps its position in a queue. Others are replaced, in case an outage lost it.
@@ -183,7 +184,7 @@ class ServerGroup:
                     threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
                     continue
                 try:
-                    wake_time = min(deadline, start_time if can_start else math.inf, now + _POLL_SECONDS)
+                    wake_time = min(deadline, start_time if server else math.inf, now + _POLL_SECONDS)
                     connection, result = results.get(timeout=wake_time - now)
                 except queue.Empty:
                     continue
@@ -192,14 +193,14 @@ class ServerGroup:
                     return result
                 if not isinstance(result, _RETRYABLE_ERRORS):
                     raise result
-                _return_server(rotation, connection.server, connection, result)
+                rotation.return_server(connection.server)
                 timeout_count += isinstance(result, TimeoutError)
                 dialed_timeout_count += isinstance(result, TimeoutError) and connection.was_dialed
                 was_refused |= isinstance(result, RetryableError)
                 failure_time = self._record_failure(connection.server, result, errors, 0)
                 bound_seconds = min((time.monotonic() - first_time) / _WRITE_AGE_DIVISOR, _MAX_WRITE_DELAY_SECONDS)
                 is_stopped[connection.server] = isinstance(result, ConnectionRefusedError)
-                if sum(is_stopped.values()) >= majority_count:
+                if sum(is_stopped.values()) >= rotation.majority_count:
                     bound_seconds = max(bound_seconds, len(attempts) * _OUTAGE_RETRY_BOUND_SECONDS)
                 if bound_seconds > _FIRST_RETRY_BOUND_SECONDS and not isinstance(result, TimeoutError):
                     failure_time = time.monotonic() + random.uniform(bound_seconds / 2, bound_seconds)
@@ -237,11 +238,6 @@ class ServerGroup:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds
-
-
-def _return_server(rotation: Rotation, server: Server, connection: Connection, error: Exception) -> None:
-    was_busy = connection.has_connected or connection.was_shed
-    rotation.return_server(server, was_busy=was_busy, has_refused=isinstance(error, RetryableError))
 
 
 def _build_unavailable_error(errors: dict[Server, str]) -> UnavailableError:
