@@ -1,9 +1,11 @@
-# A client can claim connection priority before it authenticates
+# False claims of connection priority delay staff and exclude patients
 
-- **Status:** open
-- **Found by:** a review of the code by a model.
-- **Symptom:** None was observed.
-- **Cause:** The claim is an ALPN name, and it must be read before the handshake whose cost it schedules.
-- **Fix:** None. By the code, claimants get half of the handshakes while others wait, and a false claimant is closed after its handshake, so it gains no call. A silent one yields after 1 s, and a slow one now as any other anonymous connection does. A flood of false claims can still delay the new connections of nodes and staff. Preventing that needs a secret in the ClientHello, which is a new protocol.
-- **Test:** `TestOnlyACredentialPassesTheWaitingPatients` shows that a false claim is not served. No test shows the flood.
-- **Cost:** None.
+- **Status:** fixed
+- **Found by:** a review of the code by a model. `BenchmarkConnectionsBesideFalseClaims` in `test/callers` reproduced it.
+- **Symptom:** One address repeated a ClientHello with the claim on 3,000 connections, at a replica with one thread. An operator's new connections took 596 ms at p50 and up to 1.8 s. Most connections without a credential got no answer in 10 s. Without the flood both took 9 ms.
+- **Cause:** The replica accepted only two connections per handshake, so the flood kept the listen queue long. The socket filter then dropped every request without the hop limit of 255, which the flood had. Claims also shared one list, newest first.
+- **Fix:** Until ordinary connections fill the pending queue, a replica accepts 32 per handshake and uses no filter. Claims are served round-robin by source address, and shed from a source with many. Sources that have authenticated have a queue of their own, and the last quarter of the reserved slots.
+  In two runs, the slowest connection then took 0.33 s for the operator and 0.42 s for the others.
+  A flood that holds 52,000 connections open, or opens them faster than a replica accepts them, still delays everyone. That needs filtering in the network.
+- **Test:** `TestFalseClaimsNeitherPassNorDisplaceAValidOne`, and `TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty`, which now requires a full pending queue. Both fail without the fix.
+- **Cost:** One `getpeername` for each pending claim and each authenticated connection.

@@ -46,11 +46,15 @@ type fixture struct {
 
 func startFixture(b *testing.B) *fixture { return startFixtureWithAggregators(b, 1) }
 
-func startFixtureWithAggregators(b *testing.B, aggregatorCount int) *fixture {
+func getBinary(b *testing.B) string {
 	if *binary == "" {
 		*binary = clustertest.BuildBinary(b)
 	}
-	servers := clustertest.StartCluster(b, localcluster.Options{Executable: *binary, AggregatorCount: aggregatorCount, GOMAXPROCS: 4})
+	return *binary
+}
+
+func startFixtureWithAggregators(b *testing.B, aggregatorCount int) *fixture {
+	servers := clustertest.StartCluster(b, localcluster.Options{Executable: getBinary(b), AggregatorCount: aggregatorCount, GOMAXPROCS: 4})
 	f := &fixture{servers, b, make(map[pki.Role]*client.Client), panicOnError(protocol.GenerateKey(protocol.P256))}
 	f.clients[""] = clustertest.NewClient(b, servers.Description, client.Options{})
 	for _, role := range pki.ClientRoles {

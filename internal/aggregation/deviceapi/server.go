@@ -50,8 +50,8 @@ type Config struct {
 	// BallastBytes are allocated and never touched, which delays each garbage collection by as many.
 	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
 	BallastBytes int64
-	// StallTimeout replaces netconn.StallTimeout if it is not 0.
-	StallTimeout time.Duration
+	// StallTimeout replaces netconn.StallTimeout if it is not 0. HandshakeTimeout is that of poller.Config.
+	StallTimeout, HandshakeTimeout time.Duration
 	// AdjustsCoreCount, HasUrgentWork, FinishBatch and ReportLoad are those of poller.Config.
 	AdjustsCoreCount bool
 	HasUrgentWork    func() bool
@@ -103,7 +103,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	if err := poller.ServeListener(ctx, listener, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
 		FinishBatch: config.FinishBatch, ReportLoad: config.ReportLoad,
-		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), IdleTimeout: idleTimeout,
+		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), HandshakeTimeout: config.HandshakeTimeout, IdleTimeout: idleTimeout,
 	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	MaxConnectionCount int
 	// StallTimeout closes a connection whose client makes no progress. IdleTimeout replaces it between two requests.
 	StallTimeout, IdleTimeout time.Duration
+	// HandshakeTimeout, unless 0, replaces StallTimeout before the first request.
+	HandshakeTimeout time.Duration
 	// AdjustsCoreCount lets ServeListener lower the GOMAXPROCS of the process while the load is light, on Linux.
 	AdjustsCoreCount bool
 	// HasUrgentWork, if not nil, reports whether other goroutines of the process need a core without delay.

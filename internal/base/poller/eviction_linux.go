@@ -26,6 +26,8 @@ func (l *loop) sweepConnections() {
 			l.notifyConnection(c)
 		case c.isBetweenRequests.Load():
 			c.closeIfStalled(l.config.IdleTimeout)
+		case !c.hasBegunRequest.Load():
+			c.closeIfStalled(cmp.Or(l.config.HandshakeTimeout, l.config.StallTimeout))
 		default:
 			c.closeIfStalled(l.config.StallTimeout)
 		}

@@ -17,6 +17,9 @@ const (
 	// acceptsPerSession bounds the share of a saturated server's time that goes to connections which it
 	// then closes. Beyond it the kernel drops connection requests, at no cost to this process.
 	acceptsPerSession = 2
+	// maxAcceptsPerSession replaces it unless ordinary connections fill the pending queue. It keeps
+	// the listen queue short, where a flood of false claims would delay every other client.
+	maxAcceptsPerSession = 32
 	// pendingPollInterval is the longest delay between a slot's release and its next use.
 	pendingPollInterval = 5 * time.Millisecond
 	// Claimants may exceed Config.MaxConnectionCount by one in reserveDivisor.
@@ -27,8 +30,11 @@ var errUnfoundedClaim = errors.New("connection claimed a priority that its rank 
 
 // pendingQueue holds the accepted connections that have no session yet. Each costs only its descriptor.
 type pendingQueue struct {
-	// Both lists are oldest first. claimants are those for which Interactive.ClaimsPriority is true.
-	ordinary, claimants []pendingConnection
+	// ordinary is oldest first.
+	ordinary []pendingConnection
+	// The connections for which Interactive.ClaimsPriority is true are in verifiedClaims if their source is in verifiedSources.
+	verifiedClaims, otherClaims claimQueue
+	verifiedSources             verifiedSources
 	// hasBacklog is set from an event of the listener until an accept finds it empty.
 	hasBacklog bool
 	// dropsRequests is the state of netconn.DropOrdinaryRequests.
@@ -42,7 +48,17 @@ type pendingConnection struct {
 	acceptTime time.Time
 }
 
-func (q *pendingQueue) isEmpty() bool { return len(q.ordinary)+len(q.claimants) == 0 }
+func (q *pendingQueue) countConnections() int {
+	return len(q.ordinary) + q.verifiedClaims.count + q.otherClaims.count
+}
+
+func (q *pendingQueue) isEmpty() bool { return q.countConnections() == 0 }
+
+// shedsOrdinaryConnections reports whether the pending queue is full, and ordinary is its longest part.
+func (l *loop) shedsOrdinaryConnections() bool {
+	q := &l.pending
+	return q.countConnections() >= l.config.Interactive.MaxPendingCount && len(q.ordinary) >= max(q.verifiedClaims.count, q.otherClaims.count)
+}
 
 // getPollTimeout takes whether the last batch was full. No event announces pending connections.
 func (q *pendingQueue) getPollTimeout(isBehind bool) time.Duration {
@@ -68,13 +84,13 @@ func (l *loop) admitConnections(limit int) int {
 	count := l.acceptPendingConnections(limit)
 	q.pacer.TakeTokens(count)
 	l.limitBacklog()
-	count += l.admitNewest(&q.claimants, true, (limit-count+1)/2)
-	ordinaryCount := l.admitNewest(&q.ordinary, false, min(limit-count, q.pacer.GetTokenCount()))
+	count += l.admitClaimants((limit - count + 1) / 2)
+	ordinaryCount := l.admitNewest(min(limit-count, q.pacer.GetTokenCount()))
 	q.pacer.TakeTokens(ordinaryCount)
 	count += ordinaryCount
-	count += l.admitNewest(&q.claimants, true, limit-count)
+	count += l.admitClaimants(limit - count)
 	if !q.isEmpty() {
-		l.missingSlotCount = max(l.missingSlotCount, len(q.ordinary)+len(q.claimants)-l.getFreeSlotCount())
+		l.missingSlotCount = max(l.missingSlotCount, q.countConnections()-l.getFreeSlotCount())
 	}
 	return count
 }
@@ -82,17 +98,19 @@ func (l *loop) admitConnections(limit int) int {
 // acceptPendingConnections returns the number of sessions that it started because no connection was pending.
 func (l *loop) acceptPendingConnections(limit int) (count int) {
 	q, now := &l.pending, time.Now()
-	for acceptCount := 0; acceptCount < acceptsPerSession*limit && q.hasBacklog; acceptCount++ {
-		longer := &q.ordinary
-		if len(q.claimants) > len(q.ordinary) {
-			longer = &q.claimants
-		}
-		if len(q.ordinary)+len(q.claimants) >= l.config.Interactive.MaxPendingCount {
-			if now.Sub((*longer)[0].acceptTime) < minPendingTime {
-				break
+	for acceptCount := 0; acceptCount < maxAcceptsPerSession*limit && q.hasBacklog; acceptCount++ {
+		switch {
+		case l.shedsOrdinaryConnections():
+			if acceptCount >= acceptsPerSession*limit || now.Sub(q.ordinary[0].acceptTime) < minPendingTime {
+				return count
 			}
-			closeDescriptor((*longer)[0].descriptor)
-			*longer = (*longer)[1:]
+			closeDescriptor(q.ordinary[0].descriptor)
+			q.ordinary = q.ordinary[1:]
+		case q.countConnections() < l.config.Interactive.MaxPendingCount:
+		case q.verifiedClaims.count > q.otherClaims.count:
+			q.verifiedClaims.closeExcessClaim()
+		default:
+			q.otherClaims.closeExcessClaim()
 		}
 		descriptor, errno := l.acceptDescriptor()
 		switch {
@@ -103,7 +121,11 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 			l.addConnection(descriptor, false)
 			count++
 		case l.config.Interactive.ClaimsPriority(peekBytes(descriptor, q.firstBytes[:])):
-			q.claimants = append(q.claimants, pendingConnection{descriptor, now})
+			claims, source := &q.otherClaims, readSource(descriptor)
+			if q.verifiedSources.hasSource(source) {
+				claims = &q.verifiedClaims
+			}
+			claims.addClaim(source, pendingConnection{descriptor, now})
 		default:
 			q.ordinary = append(q.ordinary, pendingConnection{descriptor, now})
 		}
@@ -112,9 +134,10 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 }
 
 // limitBacklog keeps the listen queue short. A long one would delay claimants too, and a full one would drop them.
+// Anyone can mark requests to pass the filter, so it applies only while ordinary connections are in excess.
 func (l *loop) limitBacklog() {
 	q := &l.pending
-	isBacklogLong := q.hasBacklog && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount)
+	isBacklogLong := q.hasBacklog && l.shedsOrdinaryConnections() && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount)
 	// A client whose pending connection is closed opens another, which costs a congested link eight times as much as a dropped request.
 	isQueueFull := q.pacer.IsCongested() && len(q.ordinary) >= l.config.Interactive.MaxPendingCount
 	if mustDrop := isBacklogLong || isQueueFull; mustDrop != q.dropsRequests {
@@ -128,21 +151,38 @@ func peekBytes(descriptor int, buffer []byte) []byte {
 	return buffer[:max(int(count), 0)]
 }
 
-// admitNewest starts at most limit sessions from list. The newest client is the least likely to have tried another server too.
-func (l *loop) admitNewest(list *[]pendingConnection, areClaimants bool, limit int) (count int) {
-	slotCount := l.getFreeSlotCount()
-	if areClaimants {
-		slotCount += l.getReserveCount()
-	}
-	for ; count < min(limit, slotCount) && len(*list) > 0; *list = (*list)[:len(*list)-1] {
-		if descriptor := (*list)[len(*list)-1].descriptor; netconn.ReadTCPState(descriptor).IsClosed {
-			closeDescriptor(descriptor)
-		} else {
-			l.addConnection(descriptor, areClaimants)
-			count++
-		}
+// admitNewest starts at most limit ordinary sessions. The newest client is the least likely to have tried another server too.
+func (l *loop) admitNewest(limit int) (count int) {
+	q := &l.pending
+	for limit = min(limit, l.getFreeSlotCount()); count < limit && len(q.ordinary) > 0; q.ordinary = q.ordinary[:len(q.ordinary)-1] {
+		count += l.admitIfOpen(q.ordinary[len(q.ordinary)-1].descriptor, false)
 	}
 	return count
+}
+
+// admitClaimants starts at most limit sessions. Verified sources get half of them if others wait too, and the last quarter of the reserve.
+func (l *loop) admitClaimants(limit int) int {
+	q, reserveCount := &l.pending, l.getReserveCount()
+	count := l.admitClaims(&q.verifiedClaims, (limit+1)/2, reserveCount)
+	count += l.admitClaims(&q.otherClaims, limit-count, reserveCount-reserveCount/4)
+	return count + l.admitClaims(&q.verifiedClaims, limit-count, reserveCount)
+}
+
+func (l *loop) admitClaims(claims *claimQueue, limit, reserveCount int) (count int) {
+	for limit = min(limit, l.getFreeSlotCount()+reserveCount); count < limit && claims.count > 0; {
+		count += l.admitIfOpen(claims.takeClaim(), true)
+	}
+	return count
+}
+
+// admitIfOpen returns the number of sessions that it started, which is 0 if the client has closed the connection.
+func (l *loop) admitIfOpen(descriptor int, isClaimant bool) int {
+	if netconn.ReadTCPState(descriptor).IsClosed {
+		closeDescriptor(descriptor)
+		return 0
+	}
+	l.addConnection(descriptor, isClaimant)
+	return 1
 }
 
 // closeAbandonedConnections frees the descriptors of clients that have left, usually after another server's answer.
@@ -166,8 +206,13 @@ func (q *pendingQueue) closeAbandonedConnections() {
 }
 
 func (q *pendingQueue) closeConnections() {
-	for _, c := range append(q.ordinary, q.claimants...) {
+	for _, c := range q.ordinary {
 		closeDescriptor(c.descriptor)
+	}
+	for _, claims := range []*claimQueue{&q.verifiedClaims, &q.otherClaims} {
+		for claims.count > 0 {
+			closeDescriptor(claims.takeClaim())
+		}
 	}
 }
 
@@ -178,7 +223,9 @@ func (l *loop) hasFewAuthenticated() bool {
 
 // SetRank may be called once. After an error the session must end.
 func (s *socket) SetRank(rank Rank) error {
-	s.rank.Store(int32(rank))
+	if s.rank.Store(int32(rank)); rank != Anonymous {
+		s.loop.pending.verifiedSources.addSource(readSource(s.descriptor))
+	}
 	switch rank {
 	case Node:
 		s.loop.openCount.Add(-1)

@@ -33,12 +33,20 @@ func TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty(t *testing.T) {
 				Interactive: &Interactive{MaxPendingCount: 1000, ClaimsPriority: func([]byte) bool { return false }},
 			}}
 			defer l.pending.closeConnections()
-			for l.pending.hasBacklog = true; !l.pending.dropsRequests; l.admitConnections(0) {
-				require.NoError(t, dial(net.Dialer{Timeout: time.Minute}))
+			for l.pending.hasBacklog = true; l.readBacklog() <= shortBacklogPerCore+1; l.admitConnections(0) {
+				require.NoError(t, dial(net.Dialer{Timeout: time.Minute, Control: netconn.MarkPriority}))
 			}
+			l.admitConnections(0)
+			require.False(t, l.pending.dropsRequests, "marked requests exclude no others while the pending queue has room")
+
+			descriptor, errno := l.acceptDescriptor()
+			require.Zero(t, errno)
+			l.pending.ordinary, l.config.Interactive.MaxPendingCount = []pendingConnection{{descriptor, time.Now()}}, 1
+			l.admitConnections(0)
 			require.Error(t, dial(net.Dialer{Timeout: 200 * time.Millisecond}))
 			require.NoError(t, dial(net.Dialer{Timeout: time.Minute, Control: netconn.MarkPriority}))
 
+			l.config.Interactive.MaxPendingCount = 1000
 			l.admitConnections(1000)
 			require.NoError(t, dial(net.Dialer{Timeout: time.Minute}))
 		})
@@ -70,6 +78,7 @@ func TestFullPendingQueueClosesTheOldestAndServesTheNewest(t *testing.T) {
 		<-accepted
 	}
 	require.ErrorIs(t, readByte(pending[0], time.Minute), syscall.ECONNRESET)
+	require.ErrorIs(t, readByte(pending[1], time.Minute), syscall.ECONNRESET)
 	for _, conn := range slices.Backward(pending[2:]) {
 		release <- struct{}{}
 		require.NoError(t, readByte(conn, time.Minute))

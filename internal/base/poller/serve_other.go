@@ -3,6 +3,7 @@
 package poller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -18,11 +19,11 @@ import (
 const acceptRetryDelay = 10 * time.Millisecond
 
 type socket struct {
-	conn              net.Conn
-	openCount         *atomic.Int64
-	config            *Config
-	isBetweenRequests bool
-	lifetime          context.Context
+	conn                               net.Conn
+	openCount                          *atomic.Int64
+	config                             *Config
+	isBetweenRequests, hasBegunRequest bool
+	lifetime                           context.Context
 	// progress and waitsForClient serve only streams.
 	progress       netconn.Progress
 	waitsForClient atomic.Bool
@@ -109,7 +110,7 @@ func (s *socket) awaitEnd(closed <-chan struct{}) error {
 	return os.ErrDeadlineExceeded
 }
 
-func (s *socket) beginRequest(bool) { s.isBetweenRequests = false }
+func (s *socket) beginRequest(bool) { s.isBetweenRequests, s.hasBegunRequest = false, true }
 
 func (s *socket) endRequest() { s.isBetweenRequests = true }
 
@@ -119,6 +120,8 @@ func (s *socket) transferBytes(transfer func([]byte) (int, error), p []byte) (in
 	timeout := s.config.StallTimeout
 	if s.isBetweenRequests {
 		timeout = s.config.IdleTimeout
+	} else if !s.hasBegunRequest {
+		timeout = cmp.Or(s.config.HandshakeTimeout, timeout)
 	}
 	_ = s.conn.SetDeadline(time.Now().Add(timeout)) // The transfer reports a closed connection.
 	return transfer(p)

@@ -31,7 +31,7 @@ type socket struct {
 	// age is never credited, so its stall duration is the time since the session began.
 	age netconn.Progress
 	// A timeout applies only while waitsForClient is set.
-	waitsForClient, isBetweenRequests, hasTimedOut atomic.Bool
+	waitsForClient, isBetweenRequests, hasBegunRequest, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.
 	hungUp atomic.Bool
 	// isClaimant is set if the connection passed other pending ones, and isMoved once a stream owns the descriptor.
@@ -81,6 +81,7 @@ func (s *socket) beginRequest(isFirst bool) {
 	s.progress.Restart()
 	s.isBetweenRequests.Store(false)
 	if isFirst {
+		s.hasBegunRequest.Store(true)
 		s.loop.handshakeCount.Add(-1)
 	}
 	if isFirst && s.loop.config.ReportLoad != nil {
