@@ -12,6 +12,8 @@ const (
 	targetArrivalFraction = 0.8
 	// minLimitGrowth also ends the limit of a study whose updates are late at any cohort size.
 	minLimitGrowth = 1.02
+	// minUnfinishedCount transfers must be unfinished to start a limit. Fewer are common in a round with few devices.
+	minUnfinishedCount = 4
 	// maxSmallestRoundCount consecutive rounds may fail with the smallest cohort, while other studies reduce theirs.
 	maxSmallestRoundCount = 4
 	// maxLimitBackoffExponent bounds the doublings of the number of failed rounds that start a limit.
@@ -64,7 +66,7 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 	selectedCount, smallestSize := float64(outcome.selectedCount), float64(getSmallestCohortSize(config))
 	next := cohortLimit{size: l.size, wasQuery: outcome.isQuery, backoffExponent: l.backoffExponent}
 	switch {
-	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize):
+	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize || outcome.unfinishedCount < minUnfinishedCount):
 	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
 		next.failureCount = l.failureCount + 1
 	case !isOverloaded && outcome.isQuery && !l.wasQuery:

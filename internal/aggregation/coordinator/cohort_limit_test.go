@@ -114,3 +114,9 @@ func TestQueryDoesNotRaiseTheLimitOfTrainingRounds(t *testing.T) {
 	require.EqualValues(t, 30, limit.getCohortSize(config))
 	require.EqualValues(t, linkCohortSize, limit.applyOutcome(config, query).getCohortSize(config), "a paused study runs only queries")
 }
+
+func TestFewUnfinishedTransfersStartNoLimit(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: 3}
+	require.Zero(t, cohortLimit{}.applyOutcome(config, roundOutcome{selectedCount: 6, unfinishedCount: 3}).size)
+	require.NotZero(t, cohortLimit{}.applyOutcome(config, roundOutcome{selectedCount: 6, unfinishedCount: 6}).size)
+}
