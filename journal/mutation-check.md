@@ -49,6 +49,15 @@ Without an edit, both commands pass. Each edit was run once, and each makes test
 - **One test hid the others.** In the first run without the freshness bound, a scenario dereferenced a missing refusal, and
   the panic ended its package. It now fails an assertion, and the table has the second run.
 
+The four edits that real processes miss were repeated at `0e5c89a`. Each still fails tests that CI runs:
+
+| Without | Fails |
+| --- | --- |
+| The log's fsync | `TestCrashLosesNoAcknowledgedRecord`, `TestWritesResumeAfterCrashOfAll` |
+| A model's fsync | `TestStagedModelsSurvivePowerLoss` |
+| The freshness bound | `TestFreshnessNeedsAReachedReadAndCountsFromItsRequest`, `TestAggregatorIsCutOffForMinutes` |
+| The hold, in the coordinator or in the leader | `TestHoldEndsStarvationAndDelaysOnlyTheAcknowledgement` |
+
 ## The mechanisms of cluster version 2
 
 90 more mechanisms were removed in turn with `go test -overlay`, at commits from `d3f594c` to `df7ea18`. Each edit makes one condition constant, or deletes

@@ -21,6 +21,8 @@ type network struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	delayNs    atomic.Int64
+	// nodeDelays maps a node's name to the further time.Duration of its links.
+	nodeDelays sync.Map
 
 	mutex sync.Mutex
 	// blocks has an entry for each blocked direction.
@@ -153,4 +155,26 @@ func (c *Cluster) SetDelay(delay time.Duration) error {
 	}
 	c.network.delayNs.Store(int64(delay))
 	return nil
+}
+
+// DelayNode adds a one-way delay to every link of one node.
+func (c *Cluster) DelayNode(name string, delay time.Duration) (heal func(), err error) {
+	if c.network == nil {
+		return nil, errNoProxies
+	}
+	if _, err := c.findNode(name); err != nil {
+		return nil, err
+	}
+	c.network.nodeDelays.Store(name, delay)
+	return func() { c.network.nodeDelays.Delete(name) }, nil
+}
+
+func (n *network) getDelay(path direction) time.Duration {
+	delay := time.Duration(n.delayNs.Load())
+	for _, name := range [...]string{path.sender, path.receiver} {
+		if nodeDelay, ok := n.nodeDelays.Load(name); ok {
+			delay += nodeDelay.(time.Duration)
+		}
+	}
+	return delay
 }

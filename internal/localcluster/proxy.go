@@ -56,7 +56,7 @@ func (n *network) forwardConnection(client net.Conn, outbound direction, target 
 	inbound := direction{sender: outbound.receiver, receiver: outbound.sender}
 
 	// A client that times out while its direction is blocked never reaches the target.
-	requests, clientCtx := n.readSegments(ctx, client)
+	requests, clientCtx := n.readSegments(ctx, client, outbound)
 	if !n.waitUntilOpen(clientCtx, outbound) {
 		return
 	}
@@ -66,14 +66,14 @@ func (n *network) forwardConnection(client net.Conn, outbound direction, target 
 		return
 	}
 	defer server.Close()
-	replies, _ := n.readSegments(ctx, server)
+	replies, _ := n.readSegments(ctx, server, inbound)
 	n.goroutines.Go(func() { n.deliverSegments(ctx, requests, outbound, server, closeConnection) })
 	n.goroutines.Go(func() { n.deliverSegments(ctx, replies, inbound, client, closeConnection) })
 	<-ctx.Done()
 }
 
 // readSegments reads source in the background. The returned context ends with the stream.
-func (n *network) readSegments(ctx context.Context, source net.Conn) (<-chan segment, context.Context) {
+func (n *network) readSegments(ctx context.Context, source net.Conn, path direction) (<-chan segment, context.Context) {
 	segments := make(chan segment, maxQueuedSegments)
 	streamCtx, endStream := context.WithCancel(ctx)
 	n.goroutines.Go(func() {
@@ -82,7 +82,7 @@ func (n *network) readSegments(ctx context.Context, source net.Conn) (<-chan seg
 		for {
 			length, _ := source.Read(buffer) // A TCP read returns either data or an error.
 			select {
-			case segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(time.Duration(n.delayNs.Load()))}:
+			case segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(n.getDelay(path))}:
 			case <-ctx.Done():
 				return
 			}

@@ -201,6 +201,9 @@ var alterations = map[string]func(a alteration){
 	"P8/no-manifest-for-researcher": func(a alteration) { a.findRead("GetVersion").IsByOwner = true },
 	"P3/version-matches-log":        func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
 	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
+	"progress/publishes-during-fault": func(a alteration) {
+		a.Faults = []trace.Fault{{End: time.Hour, RequiresVersions: true}}
+	},
 	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
 	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
 	"P4/no-device-without-majority": func(a alteration) { a.isolateServer(a.findCheckIn().Server) },

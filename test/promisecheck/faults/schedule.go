@@ -113,10 +113,11 @@ var gainedTurnCounts = map[string]int{
 	"kill-all": 1, "restart-all-aggregators": 1, "roll-back-with-stale-peers": 1, "wipe-with-stale-peers": 1, "revoke-then-kill-all": 1,
 	"partition-minority": aggregatorCount, "partition-aggregators": aggregatorCount, "pause-aggregator": aggregatorCount,
 	"revoke-aggregator": aggregatorCount, "overlap": aggregatorCount, "overlap-with-disk-loss": aggregatorCount,
+	"lasting-cut-aggregator-and-aggregator": aggregatorCount, "lasting-cut-aggregator-to-aggregator": aggregatorCount,
 }
 
 // InjectFaults runs the scenarios whose names contain filter, in an order that seed
-// determines, passCount times, and then revokes nodes. setPeak starts and ends peak traffic.
+// determines, passCount times, then the lasting faults, and then revokes nodes. setPeak starts and ends peak traffic.
 func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string, setPeak func(bool)) error {
 	c.setPeak = setPeak
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -126,7 +127,7 @@ func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, 
 		shuffleElements(random, pass)
 		schedule = append(schedule, pass...)
 	}
-	schedule = slices.DeleteFunc(append(schedule, revocationScenarios...), func(s scenario) bool {
+	schedule = slices.DeleteFunc(slices.Concat(schedule, listLastingScenarios(), revocationScenarios), func(s scenario) bool {
 		return !strings.Contains(s.name, filter) || len(c.gateways) == 0 && strings.HasSuffix(s.name, "-gateway")
 	})
 	if len(schedule) == 0 {

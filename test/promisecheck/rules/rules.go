@@ -57,6 +57,7 @@ func CheckTrace(t *trace.Trace) *Report {
 	c.checkAppointments()
 	c.checkAggregates()
 	c.checkAvailability()
+	c.checkProgress()
 	c.checkReplicas()
 	for _, call := range t.ForbiddenCalls {
 		c.countCall("forbidden", call)

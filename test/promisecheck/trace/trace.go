@@ -188,6 +188,8 @@ type Fault struct {
 	Isolated []string
 	// NoMajority means that no ledger majority was able to serve.
 	NoMajority bool
+	// RequiresVersions means that every study must keep publishing during the fault.
+	RequiresVersions bool
 }
 
 // Disruption spans a scenario that restarts all aggregators or separates them, and its recovery.
