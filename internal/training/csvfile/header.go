@@ -47,6 +47,8 @@ func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount i
 			candidates = append(candidates, candidate)
 			matchCount, width := expected.countMatches(row.cells), countCells(row.cells)
 			isBetter := matchCount > bestMatchCount || best != nil && matchCount == bestMatchCount && width > countCells(best.header)
+			// Under another separator, a tab after the only name is trimmed as white space.
+			isBetter = isBetter || best != nil && row.Line == best.firstLine && len(best.header) == 1 && len(row.cells) > 1 && matchCount == bestMatchCount
 			// Rows of numbers that are as wide as a later row are data, and must not be skipped as its title.
 			if isBetter && width > dataWidth {
 				best, bestMatchCount = candidate, matchCount

@@ -125,3 +125,34 @@ func TestSecondHeaderWithTheIdentifierInAnotherColumnIsRefused(t *testing.T) {
 	_, err := ReadList(writeFile(t, "email,contact\nlan@example.org,email\n"), "email")
 	require.NoError(t, err)
 }
+
+func TestLabelAboveOrBelowTheIdentifiersIsRefused(t *testing.T) {
+	for _, rows := range []string{"1001,An\n1002,Binh\n", "BN 01,An\nBN-02,Binh\n", "an@example.org,An\nbinh@example.org,Binh\n"} {
+		for _, label := range []string{"Mã BN,Họ tên", "(text),(text)", "Tổng số bệnh nhân: 2,", "TOTAL PATIENTS: 2,", "Exported 2027-01-08 by admin,", "(2 rows),"} {
+			_, err := ReadList(writeFile(t, "mrn,name\n"+label+"\n"+rows), "mrn")
+			require.ErrorContains(t, err, "line 2:", label)
+			_, err = ReadList(writeFile(t, "mrn,name\n"+rows+label+"\n"), "mrn")
+			require.ErrorContains(t, err, "line 4:", label)
+		}
+	}
+}
+
+func TestListsWithMixedIdentifiersAreAccepted(t *testing.T) {
+	for _, ids := range [][]string{
+		{"BN 1000", "1001", "1002", "tmp-7"},
+		{"an.nguyen", "lan92", "minh3", "hoa"},
+		{"Vũ Lan", "Nguyễn An", "Nguyễn An 2"},
+		{"Vũ Lan", "1001", "Nguyễn An"},
+		{"1001", "Baby of 1001", "1002"},
+		{"Lan"},
+	} {
+		list, err := ReadList(writeFile(t, "mrn\n"+strings.Join(ids, "\n")), "mrn")
+		require.NoError(t, err, ids)
+		require.Equal(t, len(ids), list.CountRows())
+	}
+}
+
+func TestTabSeparatesAColumnWithoutAName(t *testing.T) {
+	_, err := ReadList(writeFile(t, "mrn\t\n1\tAn\n2\t\n1\tLan\n"), "mrn")
+	require.ErrorContains(t, err, `line 4: column "mrn" is "1", as on line 2`)
+}

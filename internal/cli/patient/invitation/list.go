@@ -65,7 +65,8 @@ func ReadList(path, keyColumn string) (*List, error) {
 	}
 	identifiers, patientIndex := make(identifierSet), slices.Index(table.Names, patientIDColumn)
 	lineByPatient := make(map[protocol.PatientID]int)
-	return list, table.ForEachRow(func(source csvfile.Row) error {
+	var ids []identifier
+	err = table.ForEachRow(func(source csvfile.Row) error {
 		parsed, err := parseRow(source, copiedIndexes, patientIndex)
 		if err != nil {
 			return err
@@ -82,8 +83,13 @@ func ReadList(path, keyColumn string) (*List, error) {
 			return fmt.Errorf("column %q is %v, as on line %d", patientIDColumn, parsed.patient, line)
 		}
 		list.rows, lineByPatient[parsed.patient] = append(list.rows, parsed), source.Line
+		ids = append(ids, identifier{text: key, line: source.Line})
 		return nil
 	})
+	if err == nil && patientIndex < 0 { // Every row of an earlier output has an account.
+		err = checkLabelRows(ids, keyColumn)
+	}
+	return list, err
 }
 
 // hasMovedKeyName reports whether a row has the name keyColumn, and neither a number nor an email address.
