@@ -131,3 +131,19 @@ func TestAmendmentSaysThatItIgnoresAnAdaptedClipNorm(t *testing.T) {
 	require.Contains(t, output, notice)
 	require.NotContains(t, output, "learning_rate")
 }
+
+func TestApprovedFileWithdrawsAPendingAmendment(t *testing.T) {
+	t.Parallel()
+	cli, _ := startRemoteCLI(t, 1)
+	approved := decodeRemoteJSON[study.StudyRecord](cli, "study", "create", cli.writeStudy())
+	require.NoError(t, os.Rename(provision.GetCredentialPath(cli.clusterDirectory, pki.RoleReviewer), cli.getPath("board.pem")))
+	for _, replacements := range [][]string{{"compensation: 10", "compensation: 5"}, {"cohort_size: 10", "cohort_size: 20"}} {
+		cli.requireSuccess("study", "amend", cli.writeStudy(replacements...), "--yes")
+		require.Contains(t, cli.requireSuccess("study", "amend", cli.writeStudy(), "--dry-run"), "withdraws the amendment")
+		require.Contains(t, cli.requireSuccess("study", "amend", cli.writeStudy(), "--yes"), "is withdrawn")
+		cli.requireFailure("its configuration is unchanged", "study", "amend", cli.writeStudy(), "--yes")
+		current := decodeRemoteJSON[study.StudyRecord](cli, "study", "approve", "1", "--yes", "--credential", cli.getPath("board.pem"))
+		require.Equal(t, approved.Terms, current.Terms)
+		require.Equal(t, approved.CohortSize, current.CohortSize)
+	}
+}

@@ -166,6 +166,13 @@ func TestConsentForAClosedStudyIsInactive(t *testing.T) {
 	require.Equal(t, []any{"superseded", "revoked", "suspended", "expired", "study_closed"}, selectPath(consents, "extension.valueCode"))
 }
 
+// A reinstated study uses the mandate again without a new signature, so the export must not report its end.
+func TestConsentForASuspendedStudyStaysActive(t *testing.T) {
+	source := newSource()
+	source.Studies[0].ReviewState = fedfencev1.ReviewState_REVIEW_STATE_SUSPENDED
+	require.Contains(t, selectPath(decodeBundle(t, source), "entry.resource.status"), "active")
+}
+
 func TestConsentNamesTheSignedTermsAndEndsWithItsCoverage(t *testing.T) {
 	source := newSource()
 	source.Audit.Mandates = source.Audit.Mandates[4:]

@@ -96,9 +96,12 @@ func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) err
 		if request.GetTerms() != nil {
 			subject = fmt.Sprint("Terms version ", record.Terms.Version)
 		}
-		if record.Applied {
+		switch {
+		case len(record.Changes) == 0 && request.GetTerms() == nil:
+			fmt.Fprintln(writer, "The earlier amendment is withdrawn: one without changes replaces it.")
+		case record.Applied:
 			fmt.Fprintln(writer, subject, "applies from the next round.")
-		} else {
+		default:
 			fmt.Fprintln(writer, subject, "awaits review.")
 		}
 	})
@@ -132,6 +135,9 @@ func (a *AmendmentRecord) previewAmendment(ctx context.Context, exchange *client
 		notices = append(notices, fmt.Sprintf("clip_norm stays %g, and the file's %g is ignored, because target_clipped_share adapts it. "+
 			"To set it, amend without target_clipped_share first.", clipNorm, file.GetClipNorm()))
 	}
+	if hasPendingChanges(study) {
+		notices = append(notices, "This withdraws the amendment that awaits review.")
+	}
 	if err := a.extractChanges(study, request); err != nil {
 		return nil, errors.New(strings.Join(append([]string{err.Error()}, notices...), ". "))
 	}
@@ -155,6 +161,11 @@ func forecastEvaluationBudget(ctx context.Context, exchange *client.Client, stud
 	return nil, err
 }
 
+// hasPendingChanges reports whether an approval would change a study that is in effect.
+func hasPendingChanges(study *fedfencev1.Study) bool {
+	return consent.IsPublic(study) && (study.GetPendingTerms() != nil || len(listAmendedKeys(study, nil, study.GetPendingConfig())) > 0)
+}
+
 // extractChanges lists the changes of request, and removes its terms or its configuration if they have none.
 func (a *AmendmentRecord) extractChanges(study *fedfencev1.Study, request *fedfencev1.AmendTermsRequest) error {
 	current, currentErr := display.ParseStudyTermsRecord(study)
@@ -167,7 +178,8 @@ func (a *AmendmentRecord) extractChanges(study *fedfencev1.Study, request *fedfe
 	if len(termsChanges) == 0 && consent.IsPublic(study) {
 		a.Terms, request.Terms = current, nil
 	}
-	if len(configChanges) == 0 {
+	// A request with only the approved configuration replaces the pending changes.
+	if len(configChanges) == 0 && (request.GetTerms() != nil || !hasPendingChanges(study)) {
 		request.Config = nil
 	}
 	if request.GetTerms() == nil && request.GetConfig() == nil {
