@@ -6,4 +6,4 @@
 - **Cause:** A cold start votes only for the best reachable log, and its stalled holder cannot campaign.
 - **Fix:** During a slow write, a probe leaves out the entries beyond the commit index that the replica has not synced, or that it proposed itself as the leader. Neither kind is evidence that another replica has forgotten an acknowledged write.
 - **Test:** `TestEntryThatOnlyAStalledLeaderHasInMemoryBlocksNoElection` and `TestEntryThatOnlyAStalledLeaderHasSyncedBlocksNoElection` failed without the fix.
-- **Cost:** None measured. By the code, a cold start still waits for a stalled follower, or a restarted leader, that has synced more than all others. That cannot be told from a rollback of the entry's other holder.
+- **Cost:** None measured. A stalled follower that has synced more than all others needed [another fix](stalled-follower-with-longest-log.md).

@@ -97,6 +97,7 @@ type Envelope struct {
 	RaftMessages  [][]byte    `protobuf:"bytes,5,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Requests      []*Request  `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
 	Responses     []*Response `protobuf:"bytes,7,rep,name=responses,proto3" json:"responses,omitempty"`
+	LogSuffix     *LogSuffix  `protobuf:"bytes,8,opt,name=log_suffix,json=logSuffix,proto3" json:"log_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +181,68 @@ func (x *Envelope) GetResponses() []*Response {
 	return nil
 }
 
+func (x *Envelope) GetLogSuffix() *LogSuffix {
+	if x != nil {
+		return x.LogSuffix
+	}
+	return nil
+}
+
+// LogSuffix has entries that a replica with a stalled disk passes on while there is no leader.
+type LogSuffix struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry that precedes them, at which the recipient's log must end.
+	PreviousEntry *EntryID `protobuf:"bytes,1,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
+	// Encoded raftpb.Entry values.
+	Entries       [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSuffix) Reset() {
+	*x = LogSuffix{}
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSuffix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSuffix) ProtoMessage() {}
+
+func (x *LogSuffix) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSuffix.ProtoReflect.Descriptor instead.
+func (*LogSuffix) Descriptor() ([]byte, []int) {
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogSuffix) GetPreviousEntry() *EntryID {
+	if x != nil {
+		return x.PreviousEntry
+	}
+	return nil
+}
+
+func (x *LogSuffix) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // EntryID identifies a Raft entry.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +254,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +266,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +279,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EntryID) GetTerm() uint64 {
@@ -297,7 +360,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +372,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +385,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Probe) GetAddress() string {
@@ -567,7 +630,7 @@ type TreeRoot struct {
 
 func (x *TreeRoot) Reset() {
 	*x = TreeRoot{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +642,7 @@ func (x *TreeRoot) String() string {
 func (*TreeRoot) ProtoMessage() {}
 
 func (x *TreeRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +655,7 @@ func (x *TreeRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRoot.ProtoReflect.Descriptor instead.
 func (*TreeRoot) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TreeRoot) GetPosition() uint64 {
@@ -636,7 +699,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +711,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +724,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetBootId() uint64 {
@@ -831,7 +894,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +906,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +919,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proposal) GetCommands() [][]byte {
@@ -895,7 +958,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +970,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +983,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 // Join commits the incarnation of a replica that has started.
@@ -937,7 +1000,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1012,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1025,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Join) GetMember() *v1.Member {
@@ -1008,7 +1071,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1083,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1096,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetBootId() uint64 {
@@ -1123,7 +1186,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1198,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1211,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admission) GetRaftId() uint64 {
@@ -1201,7 +1264,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1276,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1289,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -1271,7 +1334,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1346,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1359,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotHeader) GetFrom() string {
@@ -1379,7 +1442,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1454,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1467,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1425,7 +1488,7 @@ var File_fedfence_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\x95\x02\n" +
+	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\xd1\x02\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1433,7 +1496,12 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x17.fedfence.peer.v1.ProbeR\x05probe\x12#\n" +
 	"\rraft_messages\x18\x05 \x03(\fR\fraftMessages\x125\n" +
 	"\brequests\x18\x06 \x03(\v2\x19.fedfence.peer.v1.RequestR\brequests\x128\n" +
-	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
+	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\x12:\n" +
+	"\n" +
+	"log_suffix\x18\b \x01(\v2\x1b.fedfence.peer.v1.LogSuffixR\tlogSuffix\"g\n" +
+	"\tLogSuffix\x12@\n" +
+	"\x0eprevious_entry\x18\x01 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\rpreviousEntry\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\n" +
@@ -1580,68 +1648,71 @@ func file_fedfence_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedfence_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedfence_peer_v1_peer_proto_goTypes = []any{
 	(Priority)(0),                // 0: fedfence.peer.v1.Priority
 	(*Envelope)(nil),             // 1: fedfence.peer.v1.Envelope
-	(*EntryID)(nil),              // 2: fedfence.peer.v1.EntryID
-	(*Probe)(nil),                // 3: fedfence.peer.v1.Probe
-	(*TreeRoot)(nil),             // 4: fedfence.peer.v1.TreeRoot
-	(*Request)(nil),              // 5: fedfence.peer.v1.Request
-	(*Proposal)(nil),             // 6: fedfence.peer.v1.Proposal
-	(*Read)(nil),                 // 7: fedfence.peer.v1.Read
-	(*Join)(nil),                 // 8: fedfence.peer.v1.Join
-	(*Response)(nil),             // 9: fedfence.peer.v1.Response
-	(*Admission)(nil),            // 10: fedfence.peer.v1.Admission
-	(*Batch)(nil),                // 11: fedfence.peer.v1.Batch
-	(*SnapshotHeader)(nil),       // 12: fedfence.peer.v1.SnapshotHeader
-	(*SnapshotFile)(nil),         // 13: fedfence.peer.v1.SnapshotFile
-	(*v1.Membership)(nil),        // 14: fedfence.v1.Membership
-	(*v1.HeartbeatRequest)(nil),  // 15: fedfence.v1.HeartbeatRequest
-	(*v1.HoldRequest)(nil),       // 16: fedfence.v1.HoldRequest
-	(*v1.Member)(nil),            // 17: fedfence.v1.Member
-	(*v1.Credential)(nil),        // 18: fedfence.v1.Credential
-	(*v1.MandateRef)(nil),        // 19: fedfence.v1.MandateRef
-	(*v1.Result)(nil),            // 20: fedfence.v1.Result
-	(*v1.HeartbeatResponse)(nil), // 21: fedfence.v1.HeartbeatResponse
-	(*v1.HoldResponse)(nil),      // 22: fedfence.v1.HoldResponse
+	(*LogSuffix)(nil),            // 2: fedfence.peer.v1.LogSuffix
+	(*EntryID)(nil),              // 3: fedfence.peer.v1.EntryID
+	(*Probe)(nil),                // 4: fedfence.peer.v1.Probe
+	(*TreeRoot)(nil),             // 5: fedfence.peer.v1.TreeRoot
+	(*Request)(nil),              // 6: fedfence.peer.v1.Request
+	(*Proposal)(nil),             // 7: fedfence.peer.v1.Proposal
+	(*Read)(nil),                 // 8: fedfence.peer.v1.Read
+	(*Join)(nil),                 // 9: fedfence.peer.v1.Join
+	(*Response)(nil),             // 10: fedfence.peer.v1.Response
+	(*Admission)(nil),            // 11: fedfence.peer.v1.Admission
+	(*Batch)(nil),                // 12: fedfence.peer.v1.Batch
+	(*SnapshotHeader)(nil),       // 13: fedfence.peer.v1.SnapshotHeader
+	(*SnapshotFile)(nil),         // 14: fedfence.peer.v1.SnapshotFile
+	(*v1.Membership)(nil),        // 15: fedfence.v1.Membership
+	(*v1.HeartbeatRequest)(nil),  // 16: fedfence.v1.HeartbeatRequest
+	(*v1.HoldRequest)(nil),       // 17: fedfence.v1.HoldRequest
+	(*v1.Member)(nil),            // 18: fedfence.v1.Member
+	(*v1.Credential)(nil),        // 19: fedfence.v1.Credential
+	(*v1.MandateRef)(nil),        // 20: fedfence.v1.MandateRef
+	(*v1.Result)(nil),            // 21: fedfence.v1.Result
+	(*v1.HeartbeatResponse)(nil), // 22: fedfence.v1.HeartbeatResponse
+	(*v1.HoldResponse)(nil),      // 23: fedfence.v1.HoldResponse
 }
 var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
-	3,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
-	5,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
-	9,  // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
-	2,  // 3: fedfence.peer.v1.Probe.last_entry:type_name -> fedfence.peer.v1.EntryID
-	2,  // 4: fedfence.peer.v1.Probe.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 5: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
-	4,  // 6: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
-	4,  // 7: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
-	6,  // 8: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
-	7,  // 9: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
-	15, // 10: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
-	16, // 11: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
-	8,  // 12: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
-	17, // 13: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
-	18, // 14: fedfence.peer.v1.Request.credential:type_name -> fedfence.v1.Credential
-	0,  // 15: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
-	19, // 16: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
-	17, // 17: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
-	20, // 18: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
-	21, // 19: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
-	22, // 20: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
-	10, // 21: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
-	2,  // 22: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
-	2,  // 23: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	2,  // 24: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 25: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
-	2,  // 26: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 27: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	2,  // 28: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	13, // 29: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
+	6,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
+	10, // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
+	2,  // 3: fedfence.peer.v1.Envelope.log_suffix:type_name -> fedfence.peer.v1.LogSuffix
+	3,  // 4: fedfence.peer.v1.LogSuffix.previous_entry:type_name -> fedfence.peer.v1.EntryID
+	3,  // 5: fedfence.peer.v1.Probe.last_entry:type_name -> fedfence.peer.v1.EntryID
+	3,  // 6: fedfence.peer.v1.Probe.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	15, // 7: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
+	5,  // 8: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
+	5,  // 9: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
+	7,  // 10: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
+	8,  // 11: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
+	16, // 12: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
+	17, // 13: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
+	9,  // 14: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
+	18, // 15: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
+	19, // 16: fedfence.peer.v1.Request.credential:type_name -> fedfence.v1.Credential
+	0,  // 17: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
+	20, // 18: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
+	18, // 19: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
+	21, // 20: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
+	22, // 21: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
+	23, // 22: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
+	11, // 23: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
+	3,  // 24: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
+	3,  // 25: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
+	3,  // 26: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	15, // 27: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
+	3,  // 28: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	15, // 29: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	3,  // 30: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 31: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }
@@ -1649,7 +1720,7 @@ func file_fedfence_peer_v1_peer_proto_init() {
 	if File_fedfence_peer_v1_peer_proto != nil {
 		return
 	}
-	file_fedfence_peer_v1_peer_proto_msgTypes[4].OneofWrappers = []any{
+	file_fedfence_peer_v1_peer_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_Proposal)(nil),
 		(*Request_Read)(nil),
 		(*Request_Heartbeat)(nil),
@@ -1664,7 +1735,7 @@ func file_fedfence_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_peer_v1_peer_proto_rawDesc), len(file_fedfence_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,6 +217,7 @@ func (c *Core) AdvanceTick() {
 	c.updateCongestion()
 	c.tickRecovery()
 	c.shareAppliedEntries()
+	c.shareLogSuffixes()
 	if c.node != nil {
 		c.tickRaft()
 	}
@@ -246,6 +247,9 @@ func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	}
 	if !isCurrent {
 		return
+	}
+	if envelope.LogSuffix != nil {
+		c.appendLogSuffix(envelope.LogSuffix)
 	}
 	for _, data := range envelope.RaftMessages {
 		c.receiveRaftMessage(data)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
@@ -164,8 +163,7 @@ func (c *Core) commitMembership(entry *peerv1.LogEntry) {
 // a running Raft node, so the node is restarted.
 func (c *Core) commitLatestMembership() {
 	entry, state := c.latestMembership.entry, c.log.hardState
-	if entry.GetIndex() <= state.Commit || !c.log.containsEntry(entry) ||
-		!c.isStorageIdle() || c.node.HasReady() || c.node.BasicStatus().RaftState == raft.StateCandidate {
+	if entry.GetIndex() <= state.Commit || !c.log.containsEntry(entry) || !c.canRestartRaft() {
 		return
 	}
 	c.log.hardState = &peerv1.HardState{Term: state.Term, Vote: state.Vote, Commit: entry.Index}

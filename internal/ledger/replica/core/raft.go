@@ -15,7 +15,11 @@ const (
 	maxApplyBacklogBytes = 4 << 20
 )
 
-// startRaft creates the Raft node from the log. No write or apply may be outstanding.
+func (c *Core) canRestartRaft() bool {
+	return c.isStorageIdle() && !c.node.HasReady() && c.node.BasicStatus().RaftState != raft.StateCandidate
+}
+
+// startRaft creates the Raft node from the log. No write or apply of an earlier node may be outstanding.
 func (c *Core) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.identity.RaftId,

@@ -278,3 +278,49 @@ func TestSlowLearnerIsPromotedWhileWritesContinue(t *testing.T) {
 		})
 	}
 }
+
+func TestEntryThatOnlyAStalledFollowerHasSyncedBlocksNoElection(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		leader, stalled, others := replicas[0], replicas[1], replicas[2:]
+		s.enrollPatients(leader, 3)
+		for _, follower := range others {
+			follower.CrashProcess()
+		}
+		// The leader loses power before its own sync of the entry.
+		image := leader.CopyDisk()
+		s.startWrite(leader, s.newEnrollment(s.newID()))
+		s.RunFor(200 * time.Millisecond)
+		stalled.DiskStalled = true
+		leader.RestoreVolume(image)
+		others = append(others, leader)
+		for _, replica := range others {
+			replica.StartProcess()
+		}
+		s.waitForWrite(10*time.Second, leader)
+		s.checkHistory(others...)
+	})
+}
+
+func TestOldCopyBesideAStalledFollowerLosesNoAcknowledgedWrite(t *testing.T) {
+	for name, restoreDisk := range map[string]func(*replicasim.Replica, replicasim.DiskImage){
+		"files": (*replicasim.Replica).RestoreFiles, "volume": (*replicasim.Replica).RestoreVolume,
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+				replicas := s.listByRole()
+				leader, stalled, lagging := replicas[0], replicas[1], replicas[2]
+				s.enrollPatients(leader, 3)
+				lagging.CrashProcess()
+				image := leader.CopyDisk()
+				s.enrollPatients(leader, 3)
+				stalled.DiskStalled = true
+				restoreDisk(leader, image)
+				leader.StartProcess()
+				lagging.StartProcess()
+				s.waitForWrite(10*time.Second, lagging)
+				s.checkHistory(leader, lagging)
+			})
+		})
+	}
+}
