@@ -47,7 +47,7 @@ const (
 	// The command needs a cluster version that not every replica runs yet.
 	RejectionReason_REJECTION_REASON_CLUSTER_VERSION    RejectionReason = 18
 	RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED RejectionReason = 19
-	// A later key replacement, or the revocation of its registrar's credential, cancelled an unused enrollment code.
+	// A later key replacement, a new ledger secret, or the revocation of its registrar's credential, cancelled an unused enrollment code.
 	RejectionReason_REJECTION_REASON_CODE_CANCELLED RejectionReason = 50
 	RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED RejectionReason = 60
 	// The ledger holds too many unapproved studies or rejected commands of the caller.
@@ -1712,6 +1712,7 @@ type Command struct {
 	//	*Command_RotateSecret
 	//	*Command_AddArchiveKey
 	//	*Command_AcceptHistoryLoss
+	//	*Command_RejectGrant
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of the person who made the command. The command is rejected if it is
 	// revoked or, from cluster version 3, has expired. Otherwise the command registers it.
@@ -1990,6 +1991,15 @@ func (x *Command) GetAcceptHistoryLoss() *HistoryLoss {
 	return nil
 }
 
+func (x *Command) GetRejectGrant() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RejectGrant); ok {
+			return x.RejectGrant
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -2105,6 +2115,11 @@ type Command_AcceptHistoryLoss struct {
 	AcceptHistoryLoss *HistoryLoss `protobuf:"bytes,62,opt,name=accept_history_loss,json=acceptHistoryLoss,proto3,oneof"`
 }
 
+type Command_RejectGrant struct {
+	// The hash of a signed grant that failed authentication. The command makes that rejection final, and has no record.
+	RejectGrant []byte `protobuf:"bytes,63,opt,name=reject_grant,json=rejectGrant,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -2152,6 +2167,8 @@ func (*Command_RotateSecret) isCommand_Kind() {}
 func (*Command_AddArchiveKey) isCommand_Kind() {}
 
 func (*Command_AcceptHistoryLoss) isCommand_Kind() {}
+
+func (*Command_RejectGrant) isCommand_Kind() {}
 
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
@@ -2543,7 +2560,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x06models\x18\x02 \x03(\v2\x16.fedfence.v1.LostModelR\x06models\x129\n" +
 	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\x12\x1a\n" +
 	"\brepaired\x18\x04 \x01(\bR\brepaired\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xe4\r\n" +
+	"\x14MarkBenchmarkCluster\"\x89\x0e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2578,7 +2595,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x12@\n" +
 	"\rrotate_secret\x18< \x01(\v2\x19.fedfence.v1.RotateSecretH\x00R\frotateSecret\x12A\n" +
 	"\x0fadd_archive_key\x18= \x01(\v2\x17.fedfence.v1.ArchiveKeyH\x00R\raddArchiveKey\x12J\n" +
-	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x127\n" +
+	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x12#\n" +
+	"\freject_grant\x18? \x01(\fH\x00R\vrejectGrant\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credential\x12A\n" +
@@ -2771,6 +2789,7 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_RotateSecret)(nil),
 		(*Command_AddArchiveKey)(nil),
 		(*Command_AcceptHistoryLoss)(nil),
+		(*Command_RejectGrant)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

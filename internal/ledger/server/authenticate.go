@@ -56,18 +56,22 @@ func (s *server) authenticatePayloads(ctx context.Context, payloads []*fedfencev
 	if len(failed) == 0 {
 		return requests, nil
 	}
+	return requests, s.verifyAfterBarrier(ctx, failed)
+}
+
+func (s *server) verifyAfterBarrier(ctx context.Context, requests []*patientRequest) error {
 	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.verifySignatures(ctx, failed); err != nil {
-		return nil, err
+	if err := s.verifySignatures(ctx, requests); err != nil {
+		return err
 	}
-	for _, request := range failed {
+	for _, request := range requests {
 		if request.readErr != nil {
-			return nil, request.readErr
+			return request.readErr
 		}
 	}
-	return requests, nil
+	return nil
 }
 
 // parseRequest rejects a payload that is malformed or for another cluster.

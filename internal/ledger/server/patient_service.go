@@ -60,6 +60,9 @@ func checkBatchCount(field string, count int) error {
 // commitWrites proposes the authentic writes as one entry, in order.
 func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
 	requests, err := s.authenticatePayloads(ctx, writes)
+	if err == nil {
+		err = s.storeGrantRejections(ctx, requests)
+	}
 	if err != nil {
 		return nil, err
 	}

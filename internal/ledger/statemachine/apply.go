@@ -183,6 +183,10 @@ func (t *transaction) applyCommands(clusterVersion uint32, commands []*command, 
 }
 
 func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.Rejection, error) {
+	if hash := c.GetRejectGrant(); hash != nil {
+		rejection, err := t.storeUnauthenticatedGrant(hash)
+		return nil, rejection, err
+	}
 	rejection := t.checkCommand(c)
 	if rejection != nil || t.canBeRepetition(c) {
 		original, err := t.findOriginalRecord(c)
@@ -195,8 +199,11 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
 		}
 	}
-	var err error
+	isUnauthenticated, err := t.hasFailedAuthentication(c.GetGrant())
 	switch {
+	case err != nil:
+	case isUnauthenticated:
+		rejection = newRejection(reasonBadSignature, "this grant was rejected before its signer_key was authorized, which is final: sign a new grant")
 	case c.grant != nil, c.GetRevocation() != nil && c.revokedGrantPosition == 0 && t.ClusterVersion >= QuotaClusterVersion:
 		rejection, err = t.keepGrantRejected(c, rejection)
 	case c.authorizedKey != nil && rejection == nil:

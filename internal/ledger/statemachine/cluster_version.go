@@ -29,6 +29,7 @@ var ErrUnsupported = errors.New("this build is too old")
 // fieldVersions has each field of a command that the initial cluster version lacks.
 var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Command.registrar_revocation_count": QuotaClusterVersion,
+	"fedfence.v1.Command.reject_grant":               QuotaClusterVersion,
 	"fedfence.v1.CreateStudy.initial_query":          QuotaClusterVersion,
 	"fedfence.v1.FedAdam.decay_versions":             QuotaClusterVersion,
 	"fedfence.v1.RoundConfig.reserves_query_cost":    QuotaClusterVersion,

@@ -132,6 +132,8 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 		return c.parseWrite(cluster, kind.KeyAuthorization)
 	case *fedfencev1.Command_Enroll:
 		return c.parseEnroll(kind.Enroll)
+	case *fedfencev1.Command_RejectGrant:
+		return validateRejectedHash(kind.RejectGrant)
 	}
 	if len(c.RequestId) != len(protocol.ID{}) {
 		return fmt.Errorf("request_id has %d bytes, expected %d", len(c.RequestId), len(protocol.ID{}))

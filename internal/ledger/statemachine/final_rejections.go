@@ -71,6 +71,9 @@ func (l *Ledger) IsWriteRejected(message *fedfencev1.Command) (bool, error) {
 	if rejection := l.CheckCommand(message); rejection != nil || message.GetGrant() == nil {
 		return rejection != nil, nil
 	}
+	if hasFailed, err := l.HasFailedAuthentication(message.GetGrant()); hasFailed || err != nil {
+		return hasFailed, err
+	}
 	c, _ := parseCommand(l.options.Cluster, message) // It has passed CheckCommand.
 	return readStore(l, func(s *store) (bool, error) {
 		var storedReason uint8

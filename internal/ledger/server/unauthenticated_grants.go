@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// unstoredBadSignature replaces badSignature where that would not be final.
+var unstoredBadSignature = newRejection(fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED,
+	"the ledger stores no further rejection, so the grant waits until this cause ends: %s", badSignature.GetMessage())
+
+// storeGrantRejections makes the failed authentication of each grant with a signer_key final, or marks it as not final.
+func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRequest) error {
+	var failed []*patientRequest
+	for _, request := range requests {
+		if _, isGrant := request.payload.(*protocol.Grant); isGrant && request.rejection == badSignature && len(request.signed.GetSignerKey()) > 0 {
+			failed = append(failed, request)
+		}
+	}
+	if len(failed) == 0 || s.ledger.GetState().ClusterVersion < statemachine.QuotaClusterVersion {
+		return nil
+	}
+	if err := s.commitGrantRejections(ctx, failed); err != nil {
+		return err
+	}
+	unstored, err := s.listUnstoredGrants(failed)
+	if err != nil {
+		return err
+	}
+	// The authorization and a copy of the grant may have preceded the stored rejection. The state machine then has its receipt.
+	if err := s.verifyAfterBarrier(ctx, failed); err != nil {
+		return err
+	}
+	for _, request := range slices.DeleteFunc(unstored, func(request *patientRequest) bool { return request.rejection == nil }) {
+		request.rejection = unstoredBadSignature
+	}
+	return nil
+}
+
+// commitGrantRejections returns once the local ledger has applied the rejections that it can store.
+func (s *server) commitGrantRejections(ctx context.Context, failed []*patientRequest) error {
+	if canStore, err := s.ledger.CanStoreGrantRejection(); !canStore || err != nil {
+		return err
+	}
+	unstored, err := s.listUnstoredGrants(failed)
+	if len(unstored) == 0 {
+		return err
+	}
+	commands := make([]*fedfencev1.Command, len(unstored))
+	for i, request := range unstored {
+		commands[i] = statemachine.NewGrantRejection(request.signed)
+	}
+	if _, err := s.proposeCommands(ctx, commands...); err != nil {
+		return err
+	}
+	return s.awaitBarrier(ctx)
+}
+
+func (s *server) listUnstoredGrants(failed []*patientRequest) (unstored []*patientRequest, err error) {
+	for _, request := range failed {
+		if isStored, err := s.ledger.HasFailedAuthentication(request.signed); err != nil {
+			return nil, err
+		} else if !isStored {
+			unstored = append(unstored, request)
+		}
+	}
+	return unstored, nil
+}

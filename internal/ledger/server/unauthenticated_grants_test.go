@@ -1,0 +1,70 @@
+package server
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestGrantThatPrecededItsKeyAuthorizationStaysRejected(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	patient, recovered := c.newPatient(protocol.Ed25519), c.newPatient(protocol.P256)
+	recovered.id = patient.id
+	c.enrollPatients(patient)
+	signGrant := func() *fedfencev1.SignedPayload {
+		grant := recovered.signGrant(0)
+		grant.SignerKey = recovered.key.PublicKey()
+		return grant
+	}
+	requireBadSignature := func(index int, write *fedfencev1.SignedPayload) {
+		t.Helper()
+		_, err := c.sendWrite(index, write)
+		requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
+	}
+	rejected, unsent := signGrant(), signGrant()
+	requireBadSignature(0, rejected)
+	_, err := c.sendWrite(1, patient.signPayload(&protocol.KeyAuthorization{Header: patient.newHeader(), Key: recovered.key.PublicKey()}))
+	require.NoError(t, err)
+	for index := range replicaCount {
+		requireBadSignature(index, rejected)
+	}
+
+	forged := proto.CloneOf(unsent)
+	forged.Signature[protocol.SignatureSize-1]++
+	requireBadSignature(1, forged)
+	_, err = c.sendWrite(2, unsent)
+	require.NoError(t, err, "a forged copy must not block the authentic grant")
+}
+
+func TestUnauthenticatedGrantBeyondTheLimitGetsNoFinalAnswer(t *testing.T) {
+	t.Parallel()
+	const storedCount = 10_000
+	c := startCluster(t)
+	patient := c.newPatient(protocol.Ed25519)
+	template := patient.signGrant(0)
+	newForgery := func() *fedfencev1.SignedPayload {
+		return &fedfencev1.SignedPayload{Payload: template.GetPayload(), Signature: template.GetSignature(), SignerKey: newRequestID()}
+	}
+	writes := make([]*fedfencev1.SignedPayload, maxBatchCount)
+	for range storedCount / maxBatchCount {
+		for i := range writes {
+			writes[i] = newForgery()
+		}
+		c.waitUntil(func() bool {
+			_, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: writes})
+			return err == nil
+		})
+	}
+	_, err := c.sendWrite(1, newForgery())
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.ErrorContains(t, err, "stores no further rejection")
+	_, err = c.sendWrite(1, writes[maxBatchCount-1])
+	requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
+}

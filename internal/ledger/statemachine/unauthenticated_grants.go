@@ -1,0 +1,84 @@
+package statemachine
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
+)
+
+// A grant with a signer_key fails authentication until that key is authorized. The ledger stores that rejection,
+// so that a delayed copy cannot apply. Anyone can send such grants, so all of them share one limit.
+const (
+	maxUnauthenticatedGrantCount = 10_000
+	// unauthenticatedCountName takes the role of a serial number in schema.RejectionCountTable, and is longer than any.
+	unauthenticatedCountName = "unauthenticated grants"
+)
+
+// NewGrantRejection returns the command that makes the failed authentication of grant final.
+// Its result is a rejection: with reasonQuotaExceeded if the ledger has not stored it, and otherwise with reasonBadSignature.
+func NewGrantRejection(grant *fedfencev1.SignedPayload) *fedfencev1.Command {
+	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: hashSignedGrant(grant)}}
+}
+
+// hashSignedGrant includes the signature, so that a forged copy cannot block the authentic grant.
+func hashSignedGrant(grant *fedfencev1.SignedPayload) []byte {
+	hash := sha256.Sum256(fmt.Appendf(nil, "fedfence rejected grant %x %x %x", grant.Payload, grant.Signature, grant.SignerKey))
+	return hash[:]
+}
+
+func validateRejectedHash(hash []byte) error {
+	if len(hash) != sha256.Size {
+		return fmt.Errorf("reject_grant has %d bytes, expected %d", len(hash), sha256.Size)
+	}
+	return nil
+}
+
+func (t *transaction) storeUnauthenticatedGrant(hash []byte) (*fedfencev1.Rejection, error) {
+	k, countKey := schema.RejectedCallTable.NewKey().AddBytes(hash), getUnauthenticatedCountKey()
+	var storedReason uint8
+	var rowCount uint32
+	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
+		return nil, err
+	}
+	if storedReason == 0 {
+		if rowCount >= maxUnauthenticatedGrantCount {
+			return newRejection(reasonQuotaExceeded, "the ledger has stored %d unauthenticated grants", rowCount), nil
+		}
+		t.setRejectionRow(k, uint8(reasonBadSignature))
+		t.setRejectionRow(countKey, rowCount+1)
+	}
+	return newRejection(reasonBadSignature, "the grant has failed authentication"), nil
+}
+
+func getUnauthenticatedCountKey() schema.Key {
+	return schema.RejectionCountTable.NewKey().AddBytes([]byte(unauthenticatedCountName))
+}
+
+// hasFailedAuthentication reads no row if grant is nil or has no signer_key.
+func (t *transaction) hasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool, error) {
+	if len(grant.GetSignerKey()) == 0 {
+		return false, nil
+	}
+	var storedReason uint8
+	err := t.readRejectionRow(schema.RejectedCallTable.NewKey().AddBytes(hashSignedGrant(grant)), &storedReason)
+	return storedReason != 0, err
+}
+
+// HasFailedAuthentication reports whether the ledger has stored the command of NewGrantRejection for grant.
+func (l *Ledger) HasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool, error) {
+	return readStore(l, func(s *store) (bool, error) {
+		return (&transaction{rules: rules{store: s}}).hasFailedAuthentication(grant)
+	})
+}
+
+// CanStoreGrantRejection reports whether the ledger would store another command of NewGrantRejection.
+func (l *Ledger) CanStoreGrantRejection() (bool, error) {
+	return readStore(l, func(s *store) (bool, error) {
+		var rowCount uint32
+		err := (&transaction{rules: rules{store: s}}).readRejectionRow(getUnauthenticatedCountKey(), &rowCount)
+		return rowCount < maxUnauthenticatedGrantCount, err
+	})
+}
