@@ -764,7 +764,10 @@ type StageModelRequest struct {
 	// Empty with a derivation.
 	Model []byte `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
 	// Requires cluster version 2.
-	Derivation    *ModelDerivation `protobuf:"bytes,4,opt,name=derivation,proto3" json:"derivation,omitempty"`
+	Derivation *ModelDerivation `protobuf:"bytes,4,opt,name=derivation,proto3" json:"derivation,omitempty"`
+	// That of the Publish which follows. The replica may delete the candidate once one of these mandates
+	// no longer covers the round. If it is empty, the candidate stays until the round ends.
+	Manifest      []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +826,13 @@ func (x *StageModelRequest) GetModel() []byte {
 func (x *StageModelRequest) GetDerivation() *ModelDerivation {
 	if x != nil {
 		return x.Derivation
+	}
+	return nil
+}
+
+func (x *StageModelRequest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
 	}
 	return nil
 }
@@ -1018,14 +1028,15 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"b\n" +
 	"\fHoldResponse\x124\n" +
 	"\trejection\x18\x01 \x01(\v2\x16.fedfence.v1.RejectionR\trejection\x12\x1c\n" +
-	"\tuncovered\x18\x02 \x01(\fR\tuncovered\"\x98\x01\n" +
+	"\tuncovered\x18\x02 \x01(\fR\tuncovered\"\xb4\x01\n" +
 	"\x11StageModelRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05model\x18\x03 \x01(\fR\x05model\x12<\n" +
 	"\n" +
 	"derivation\x18\x04 \x01(\v2\x1c.fedfence.v1.ModelDerivationR\n" +
-	"derivation\"\xf8\x01\n" +
+	"derivation\x12\x1a\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifest\"\xf8\x01\n" +
 	"\x0fModelDerivation\x12\x1d\n" +
 	"\n" +
 	"model_hash\x18\x01 \x01(\fR\tmodelHash\x12!\n" +

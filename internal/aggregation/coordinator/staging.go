@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 // maxWholeModelBytes is the largest model that every attempt sends in full. Three copies take 0.2 s at 1 Gbit/s.
@@ -16,6 +17,7 @@ const maxWholeModelBytes = 8 << 20
 // a derivation: the sum at first, and then only its changes, which fit within a hold.
 func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) ([]*fedfencev1.ModelHolder, error) {
 	a, request := p.aggregate, &fedfencev1.StageModelRequest{StudyId: p.studyID, Round: p.round.GetNumber(), Model: model}
+	request.Manifest = consent.MarshalBitmap(a.manifest)
 	// Terms have a document from cluster version 2 on, at which every replica accepts a derivation.
 	if len(model) > maxWholeModelBytes && len(p.round.GetTerms().GetDocument()) > 0 {
 		unstaged := a.difference

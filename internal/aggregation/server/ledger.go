@@ -219,7 +219,7 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 	derivation := request.GetDerivation()
 	timeout := getTransferTimeout(len(request.GetModel()) + len(derivation.GetLastTerm()))
 	if derivation != nil {
-		request = &fedfencev1.StageModelRequest{StudyId: request.GetStudyId(), Round: request.GetRound(), Derivation: derivation}
+		request = &fedfencev1.StageModelRequest{StudyId: request.GetStudyId(), Round: request.GetRound(), Derivation: derivation, Manifest: request.GetManifest()}
 	}
 	for _, voter := range voters {
 		isVoter := func(holder *fedfencev1.ModelHolder) bool { return holder.GetRaftId() == voter.GetRaftId() }

@@ -104,17 +104,21 @@ func (f derivationFiles) computeModel(
 // StageDerivation is StageModel for a candidate that the store computes when it is first needed.
 // It computes a derivation of one term at once, to check the parent model and that the
 // coordinator has the same arithmetic. Later terms are only written, because revocations wait for them.
-func (s *Store) StageDerivation(ctx context.Context, studyID uint32, round uint64, derivation *fedfencev1.ModelDerivation) error {
+func (s *Store) StageDerivation(ctx context.Context, studyID uint32, round uint64, derivation *fedfencev1.ModelDerivation, manifest []byte) error {
 	path := s.getRoundPath(studyID, round, derivation.GetModelHash())
 	study := s.findStudy(studyID)
 	if err := checkRoundIsOpen(study, round); err != nil {
 		return err
 	}
+	hashes := derivation.GetTermHashes()
+	if len(hashes) > 0 {
+		path += formatTermSuffix(hashes[len(hashes)-1])
+		s.registerCandidate(roundKey{studyID, round}, path, manifest)
+	}
 	files, err := listDerivations(s.config.FS, s.config.FS.PathDir(path), round)
 	if _, termErr := files.findEarlierTerms(derivation); err != nil || termErr != nil {
 		return errors.Join(err, termErr)
 	}
-	hashes := derivation.GetTermHashes()
 	if len(hashes) == 1 {
 		parent, _, err := s.ReadModel(ctx, studyID, study.GetLastRound().GetParentVersion())
 		if err != nil {
@@ -128,7 +132,7 @@ func (s *Store) StageDerivation(ctx context.Context, studyID uint32, round uint6
 	if err != nil {
 		return err
 	}
-	return s.storeModel(path+formatTermSuffix(hashes[len(hashes)-1]), data, func() error { return s.admitCandidate(studyID, round) })
+	return s.storeModel(path, data, func() error { return s.admitCandidate(studyID, round) })
 }
 
 // DeriveModel computes a version's model from a derivation in the store at directory. It writes

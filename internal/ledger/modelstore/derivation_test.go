@@ -35,8 +35,8 @@ func newDerivationFixture(t *testing.T) *fixture {
 	f.ledger.createStudy(buildScalarModel(t, 1))
 	f.ledger.study.ParameterCount, f.ledger.study.Config = 1, &fedfencev1.RoundConfig{ClipNorm: tensor.MaxQuantized}
 	round, first := f.ledger.openRound(), newDerivation(t, nil, 90, 3, 31)
-	require.NoError(t, f.StageDerivation(t.Context(), studyID, round, first))
-	require.NoError(t, f.StageDerivation(t.Context(), studyID, round, newDerivation(t, first, -60, 2, 16)))
+	require.NoError(t, f.StageDerivation(t.Context(), studyID, round, first, nil))
+	require.NoError(t, f.StageDerivation(t.Context(), studyID, round, newDerivation(t, first, -60, 2, 16), nil))
 	return f
 }
 
@@ -73,12 +73,29 @@ func TestPublishedDerivationSurvivesACrashAndLeavesOnlyItsModel(t *testing.T) {
 func TestDerivationIsRefusedUnlessItDefinesACandidate(t *testing.T) {
 	f := newDerivationFixture(t)
 	valid := newDerivation(t, nil, 4, 1, 5)
-	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, newDerivation(t, nil, 4, 1, 6)), "derived model has the hash")
-	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, newDerivation(t, valid, 1, 1, 6)), "is not staged")
-	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, new(fedfencev1.ModelDerivation)), "has no term")
-	require.ErrorIs(t, f.StageDerivation(t.Context(), studyID, 2, valid), ErrRoundNotOpened)
+	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, newDerivation(t, nil, 4, 1, 6), nil), "derived model has the hash")
+	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, newDerivation(t, valid, 1, 1, 6), nil), "is not staged")
+	require.ErrorContains(t, f.StageDerivation(t.Context(), studyID, 1, new(fedfencev1.ModelDerivation), nil), "has no term")
+	require.ErrorIs(t, f.StageDerivation(t.Context(), studyID, 2, valid, nil), ErrRoundNotOpened)
 	f.ledger.endRound(nil)
-	require.ErrorIs(t, f.StageDerivation(t.Context(), studyID, 1, valid), ErrRoundEnded)
+	require.ErrorIs(t, f.StageDerivation(t.Context(), studyID, 1, valid, nil), ErrRoundEnded)
 	require.NoError(t, f.DeleteEndedCandidates())
 	f.requireFiles(string(buildScalarModel(t, 1)))
+}
+
+func TestDerivationsAreDeletedOnceNoRetryExtendsThem(t *testing.T) {
+	f, coveringManifest := newDerivationFixture(t), "second"
+	countFilesAt := func(timeMs int64) int {
+		require.NoError(t, f.DeleteObsoleteCandidates(timeMs, func(_ uint32, _ uint64, manifest []byte) bool { return string(manifest) != coveringManifest }))
+		names, err := listFiles(f.config.FS, f.getRoundDirectory(studyID, 1))
+		require.NoError(t, err)
+		return len(names)
+	}
+	require.Equal(t, 2, countFilesAt(0))
+	require.Equal(t, 2, countFilesAt(derivationRetentionMs-1), "a retry may follow")
+	require.NoError(t, f.StageDerivation(t.Context(), studyID, 1, newDerivation(t, newDerivation(t, nil, 90, 3, 31), -10, 2, 41), []byte("second")))
+	require.Equal(t, 3, countFilesAt(derivationRetentionMs))
+	require.Equal(t, 3, countFilesAt(3*derivationRetentionMs), "the publishable derivation needs the earlier terms")
+	coveringManifest = "third"
+	require.Zero(t, countFilesAt(4*derivationRetentionMs))
 }

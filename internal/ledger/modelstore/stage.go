@@ -12,8 +12,14 @@ import (
 // accepts only the published model, which a replica outside the first majority
 // may receive late.
 func (s *Store) StageModel(studyID uint32, round uint64, model []byte) error {
+	return s.StageModelWithManifest(studyID, round, model, nil)
+}
+
+// StageModelWithManifest is StageModel for a candidate that DeleteObsoleteCandidates may delete.
+func (s *Store) StageModelWithManifest(studyID uint32, round uint64, model, manifest []byte) error {
 	hash := sha256.Sum256(model)
 	path := s.getRoundPath(studyID, round, hash[:])
+	s.registerCandidate(roundKey{studyID, round}, path, manifest)
 	err := s.storeModel(path, model, func() error {
 		if err := s.admitCandidate(studyID, round); !errors.Is(err, ErrRoundEnded) || round == 0 || round > getLastEndedRound(s.findStudy(studyID)) {
 			return err

@@ -2,7 +2,7 @@
 //
 // A candidate is written once, under a name that holds its round and its hash,
 // and stays there until it is archived. It becomes readable when the ledger commits a version with
-// that round and hash, and is deleted when the round ends in any other way:
+// that round and hash, and is deleted when the round ends in any other way, or when one of its mandates ends:
 //
 //	studies/STUDY/ROUND>>16/ROUND>>8&255/ROUND-HASH   candidates and models of rounds
 //	studies/.../ROUND-HASH-TERMHASH.derivation1       large candidates, as sums to apply to the parent
@@ -22,7 +22,7 @@
 //     either refused or visible to the cleanup of its round.
 //
 // The package starts no background work and reads no clock: its owner calls
-// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
+// PrepareDirectories, DeleteEndedCandidates, DeleteObsoleteCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
 // CheckFiles, ArchiveModels, UploadModels and SaveProgress.
 package modelstore
 
@@ -100,6 +100,7 @@ type Store struct {
 	materializations singleflight.Group
 	// writingBytes is the size of the writes in progress, which the free space may not reflect yet.
 	writingBytes atomic.Int64
+	candidates   openCandidates
 
 	// mutex orders staging and cleanup. It is never held across an fsync or a fetch.
 	mutex    sync.Mutex
@@ -116,6 +117,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open model store %s: %w", config.Directory, err)
 	}
 	s := &Store{config: config, files: files, inheritedInitial: make(map[string]bool)}
+	s.candidates.rounds = make(map[roundKey]*roundCandidates)
 	names, err := listFiles(config.FS, s.getInitialDirectory())
 	if err != nil {
 		return nil, fmt.Errorf("open model store %s: %w", config.Directory, err)

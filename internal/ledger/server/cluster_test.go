@@ -284,7 +284,7 @@ func (c *testCluster) stageRound(round uint64, model []byte, manifest *roaring.B
 		Charge: protocol.DefaultPrivacyCharge, MaxScaleExponent: c.config.GetMaxScaleExponent(),
 	}
 	for _, index := range indexes {
-		response, err := c.connectAs(pki.RoleAggregator, index).StageModel(c.ctx, &fedfencev1.StageModelRequest{StudyId: 1, Round: round, Model: model})
+		response, err := c.connectAs(pki.RoleAggregator, index).StageModel(c.ctx, &fedfencev1.StageModelRequest{StudyId: 1, Round: round, Model: model, Manifest: publish.GetManifest()})
 		require.NoError(c.t, err)
 		publish.ModelHolders = append(publish.ModelHolders, response.GetHolder())
 	}

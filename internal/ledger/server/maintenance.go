@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -87,7 +88,8 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 		m.hasHeadModels.Store(false)
 		return errRecovering
 	}
-	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
+	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels(),
+		m.models.DeleteObsoleteCandidates(m.ledger.GetState().TimeMs, m.isManifestObsolete))
 	if protocol.IsGateway(m.name) {
 		// A gateway is no model holder. It fetches a model only when a client asks for it.
 		return cleanupErr
@@ -95,6 +97,17 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 	repairErr := m.runWithSegments(ctx, func() error { return m.models.RepairHeadModels(ctx) })
 	m.hasHeadModels.Store(repairErr == nil)
 	return errors.Join(cleanupErr, repairErr)
+}
+
+// isManifestObsolete is a modelstore.ManifestCheck: a mandate that has ceased to cover a round never covers it again.
+func (m *modelMaintainer) isManifestObsolete(studyID uint32, round uint64, data []byte) bool {
+	manifest, manifestErr := consent.ParseBitmap(data)
+	study, studyErr := m.ledger.GetStudy(studyID)
+	if manifestErr != nil || studyErr != nil {
+		return false
+	}
+	uncovered, rejection := m.ledger.FindUncovered(studyID, study.GetEpoch(), round, manifest, 0)
+	return rejection == nil && !uncovered.IsEmpty()
 }
 
 func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {

@@ -102,12 +102,14 @@ func (s roundService) Hold(ctx context.Context, request *fedfencev1.HoldRequest)
 }
 
 func (s roundService) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) (*fedfencev1.StageModelResponse, error) {
-	stage := func() error { return s.models.StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) }
+	stage := func() error {
+		return s.models.StageModelWithManifest(request.GetStudyId(), request.GetRound(), request.GetModel(), request.GetManifest())
+	}
 	sizeBytes := len(request.GetModel())
 	if derivation := request.GetDerivation(); derivation != nil {
 		sizeBytes = tensor.MaxModelSize
 		stage = func() error {
-			return s.models.StageDerivation(ctx, request.GetStudyId(), request.GetRound(), derivation)
+			return s.models.StageDerivation(ctx, request.GetStudyId(), request.GetRound(), derivation, request.GetManifest())
 		}
 	}
 	holder, err := s.stageModel(ctx, sizeBytes, stage)

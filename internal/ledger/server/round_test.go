@@ -189,3 +189,25 @@ func TestFollowDeliversChangesAndEndsOnDrain(t *testing.T) {
 	}
 	require.ErrorContains(t, stream.Err(), "shutting down")
 }
+
+func TestCandidateWithRevokedUpdateIsDeletedWhileItsRoundIsOpen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	revoking := c.addParticipant()
+	c.addParticipant()
+	c.openRound()
+	// Without an update that equals the mean, the model is the same.
+	obsolete, unchanged := c.buildModel(1), c.buildModel(2)
+	c.stagePublication(unchanged, roaring.BitmapOf(0, 1), 0, 1)
+	command := c.stagePublication(unchanged, roaring.BitmapOf(1), 0, 1, 2)
+	c.stagePublication(unchanged, roaring.BitmapOf(0, 1), 2)
+	c.stagePublication(obsolete, roaring.BitmapOf(0, 1), 0, 1, 2)
+	_, err := c.sendWrite(2, revoking.signRevocation())
+	require.NoError(t, err)
+	for index := range replicaCount {
+		c.waitUntil(func() bool { return c.findModelFile(index, obsolete) == "" })
+		require.NotEmpty(t, c.findModelFile(index, unchanged))
+	}
+	require.Nil(t, c.commitCommand(command).GetRejection())
+}
