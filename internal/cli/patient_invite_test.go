@@ -32,3 +32,13 @@ func TestFirstInvitationCanBeCancelledButAMistypedIDIsRefused(t *testing.T) {
 	require.ErrorContains(t, redeemCode(closed), "code_cancelled")
 	require.NoError(t, redeemCode(replacement))
 }
+
+func TestInvitationForAClosedAccountSaysThatItStaysClosed(t *testing.T) {
+	t.Parallel()
+	const expectedNotice = "The account is closed"
+	cli, _ := startRemoteCLI(t, 1)
+	id := decodeRemoteJSON[patient.InvitationRecord](cli, "patient", "invite").PatientID.String()
+	require.NotContains(t, cli.requireSuccess("patient", "invite", "--patient", id), expectedNotice)
+	cli.requireSuccess("patient", "close", id, "--yes")
+	require.Contains(t, cli.requireSuccess("patient", "invite", "--patient", id), expectedNotice)
+}

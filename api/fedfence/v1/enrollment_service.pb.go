@@ -82,6 +82,8 @@ type IssueEnrollmentCodeResponse struct {
 	// The generation that the patient's key will have.
 	KeyGeneration uint32 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	ExpiryMs      int64  `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// The new key can read the audit, but grants nothing.
+	AccountClosed bool `protobuf:"varint,5,opt,name=account_closed,json=accountClosed,proto3" json:"account_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *IssueEnrollmentCodeResponse) GetExpiryMs() int64 {
 		return x.ExpiryMs
 	}
 	return 0
+}
+
+func (x *IssueEnrollmentCodeResponse) GetAccountClosed() bool {
+	if x != nil {
+		return x.AccountClosed
+	}
+	return false
 }
 
 type IssueEnrollmentCodesRequest struct {
@@ -364,13 +373,14 @@ const file_fedfence_v1_enrollment_service_proto_rawDesc = "" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\x03R\n" +
-	"lifetimeMs\"\x94\x01\n" +
+	"lifetimeMs\"\xbb\x01\n" +
 	"\x1bIssueEnrollmentCodeResponse\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x02 \x01(\fR\tpatientId\x12%\n" +
 	"\x0ekey_generation\x18\x03 \x01(\rR\rkeyGeneration\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"_\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\x12%\n" +
+	"\x0eaccount_closed\x18\x05 \x01(\bR\raccountClosed\"_\n" +
 	"\x1bIssueEnrollmentCodesRequest\x12\x1f\n" +
 	"\vpatient_ids\x18\x01 \x03(\fR\n" +
 	"patientIds\x12\x1f\n" +

@@ -20,6 +20,7 @@ type InvitationRecord struct {
 	Link          string             `json:"link"`
 	KeyGeneration uint32             `json:"key_generation"`
 	ExpiryMs      int64              `json:"expiry_ms"`
+	AccountClosed bool               `json:"account_closed,omitempty"`
 }
 
 func newPatientInviteCommand() *cobra.Command {
@@ -82,7 +83,7 @@ func issueInvitation(cmd *cobra.Command, patientID string) (record InvitationRec
 	}); err != nil {
 		return record, err
 	}
-	record = InvitationRecord{Code: issued.GetCode(), KeyGeneration: issued.GetKeyGeneration(), ExpiryMs: issued.GetExpiryMs()}
+	record = InvitationRecord{Code: issued.GetCode(), KeyGeneration: issued.GetKeyGeneration(), ExpiryMs: issued.GetExpiryMs(), AccountClosed: issued.GetAccountClosed()}
 	record.Link = formatCodeLink(portalURL, record.Code)
 	record.PatientID, err = protocol.IDFromBytes(issued.GetPatientId())
 	return record, err
@@ -104,4 +105,7 @@ func (r InvitationRecord) printText(writer io.Writer) {
 		return
 	}
 	fmt.Fprintln(writer, "The old key, its recovery codes and earlier codes no longer work, and all mandates have ended.")
+	if r.AccountClosed {
+		fmt.Fprintln(writer, "The account is closed, so the new key only reads its history. To join studies, the patient needs a new patient ID.")
+	}
 }

@@ -12,6 +12,9 @@ import (
 
 const (
 	enrollmentCodeVersion = 1
+	// The first byte has the version in its low enrollmentVersionBits, and the secret tag in the others.
+	enrollmentVersionBits = 4
+	secretTagCount        = 1 << (8 - enrollmentVersionBits)
 	// enrollmentBodySize is the size of the version, the expiry and the patient ID.
 	enrollmentBodySize = 1 + 4 + len(protocol.ID{})
 	// enrollmentMACSize allows a forgery once in 2^72 online attempts, and makes the text 48 characters long.
@@ -27,10 +30,12 @@ type enrollmentCode struct {
 	expirySeconds uint32
 	patient       protocol.PatientID
 	mac           []byte
+	// secretTag is the generation of the ledger's secret modulo secretTagCount, or 0 before cluster version 3.
+	secretTag byte
 }
 
 func (c enrollmentCode) encodeBody() []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{enrollmentCodeVersion}, c.expirySeconds), c.patient[:]...)
+	return append(binary.BigEndian.AppendUint32([]byte{c.secretTag<<enrollmentVersionBits | enrollmentCodeVersion}, c.expirySeconds), c.patient[:]...)
 }
 
 func (c enrollmentCode) computeMAC(key [32]byte, keyGeneration uint32) []byte {
@@ -43,6 +48,11 @@ func (c enrollmentCode) isForGeneration(key [32]byte, keyGeneration uint32) bool
 	return hmac.Equal(c.mac, c.computeMAC(key, keyGeneration))
 }
 
+// namesEarlierSecret cannot check the MAC, because nodes discard earlier secrets.
+func (c enrollmentCode) namesEarlierSecret(secretGeneration uint32) bool {
+	return uint32(c.secretTag) < secretGeneration && uint32(c.secretTag) != secretGeneration%secretTagCount
+}
+
 func (c enrollmentCode) getExpiryMs() int64 { return int64(c.expirySeconds) * 1000 }
 
 // formatText returns the registrar's name, a colon, and groups of Base32 digits.
@@ -53,8 +63,8 @@ func (c enrollmentCode) formatText() string {
 // parseEnrollmentCode does not check the MAC.
 func parseEnrollmentCode(text string) (enrollmentCode, error) {
 	registrar, data, err := protocol.SplitEnrollmentCode(text)
-	if err != nil || data[0] != enrollmentCodeVersion {
+	if err != nil || data[0]%(1<<enrollmentVersionBits) != enrollmentCodeVersion {
 		return enrollmentCode{}, cmp.Or(err, errors.New("code is malformed: its first digits name an unknown format version"))
 	}
-	return enrollmentCode{registrar, binary.BigEndian.Uint32(data[1:]), protocol.ID(data[5:]), data[enrollmentBodySize:]}, nil
+	return enrollmentCode{registrar, binary.BigEndian.Uint32(data[1:]), protocol.ID(data[5:]), data[enrollmentBodySize:], data[0] >> enrollmentVersionBits}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -25,10 +26,12 @@ func (c enrollmentCode) buildRotation(generation uint32, publicKey []byte) *fedf
 // It returns nil for a repetition, also after the code's expiry, so that a lost reply never loses a registered key.
 func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) error {
 	generation := s.findCodeGeneration(code, currentGeneration+1)
-	if generation == 0 {
+	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
+	if generation == 0 && code.namesEarlierSecret(s.getTaggedSecretGeneration()) {
+		return rejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
+	} else if generation == 0 {
 		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
-	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
 	if generation > currentGeneration {
 		return rejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}
@@ -55,4 +58,12 @@ func (s enrollmentService) findCodeGeneration(code enrollmentCode, maxGeneration
 		}
 	}
 	return 0
+}
+
+// getTaggedSecretGeneration returns 0 while a replica of an earlier release would refuse a code with a secret tag.
+func (s enrollmentService) getTaggedSecretGeneration() uint32 {
+	if s.ledger.GetState().ClusterVersion < statemachine.QuotaClusterVersion {
+		return 0
+	}
+	return s.node.GetSecrets().Generation
 }

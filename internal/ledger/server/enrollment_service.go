@@ -38,6 +38,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 	code.mac = code.computeMAC(key, currentGeneration+1)
 	return &fedfencev1.IssueEnrollmentCodeResponse{
 		Code: code.formatText(), PatientId: code.patient[:], KeyGeneration: currentGeneration + 1, ExpiryMs: code.getExpiryMs(),
+		AccountClosed: s.ledger.IsAccountClosed(code.patient),
 	}, nil
 }
 

@@ -15,7 +15,9 @@ func (s enrollmentService) newCallerCode(ctx context.Context, lifetimeMs int64) 
 	}
 	err := s.awaitSecrets(ctx)
 	nowMs, _ := s.replica.GetLedgerTime()
-	return enrollmentCode{registrar: getCaller(ctx).Name, expirySeconds: uint32((nowMs + lifetimeMs + 999) / 1000)}, err
+	return enrollmentCode{
+		registrar: getCaller(ctx).Name, expirySeconds: uint32((nowMs + lifetimeMs + 999) / 1000), secretTag: byte(s.getTaggedSecretGeneration() % secretTagCount),
+	}, err
 }
 
 func (s enrollmentService) IssueEnrollmentCodes(

@@ -37,3 +37,10 @@ func (s *store) loadClosures() error {
 		return nil
 	})
 }
+
+// IsAccountClosed returns false for an unknown patient.
+func (l *Ledger) IsAccountClosed(patient protocol.PatientID) bool {
+	r := l.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	return r.checkAccountOpen(patient) != nil
+}

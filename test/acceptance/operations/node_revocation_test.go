@@ -207,6 +207,8 @@ func TestStoppedReplicaAdoptsTheSecretAndEarlierCodesEnd(t *testing.T) {
 	later, err := e.Registrar.IssueEnrollmentCode(e.Context, nil, time.Hour, client.OnlyAt("ledger-0"))
 	require.NoError(t, err)
 	_, err = e.Public.RedeemEnrollmentCode(e.Context, earlier.GetCode(), key, client.OnlyAt("ledger-2"))
+	require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED), err)
+	_, err = e.Public.RedeemEnrollmentCode(e.Context, "mistyped-"+later.GetCode(), key, client.OnlyAt("ledger-2"))
 	require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE), err)
 	_, err = e.Public.RedeemEnrollmentCode(e.Context, later.GetCode(), key, client.OnlyAt("ledger-2"))
 	require.NoError(t, err)

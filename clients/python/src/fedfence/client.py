@@ -31,6 +31,7 @@ _REJECTION_REASONS = {
     8: "study_not_active",
     16: "request_expired",
     17: "terms_changed",
+    50: "code_cancelled",
     60: "account_closed",
 }
 _DISCOVERY_ATTEMPT_COUNT = 3
