@@ -1,9 +1,9 @@
-# The time in the cluster status can decrease after restarts without a clock majority
+# The time in the cluster status decreased after restarts without a clock majority
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the tester of the ledger fixes, a model, from the code.
-- **Symptom:** `GetClusterStatus` reports a time up to 5 s before its last one. By the code, so do heartbeats. Records, audits and the other reads are not affected.
-- **Cause:** Both return the leader's estimate, which an idle leader commits every 5 s.
-- **Fix:** None. Committing first, as [other reads do](ledger-time-decreases-across-replicas.md), would make the diagnosis of stalled disks and the freshness of aggregators wait for those disks. It was not tried.
-- **Test:** The case of this name fails. `test/knownbugs/status_time_decreases_after_restart.py` shows it.
-- **Cost:** None.
+- **Symptom:** `GetClusterStatus` reported a time up to 5 s before its last one.
+- **Cause:** It returned the leader's estimate, which an idle leader commits every 5 s.
+- **Fix:** It returns the committed time, with the bounded wait of [other reads](ledger-time-decreases-across-replicas.md). `bench` measures clock offsets with the new `estimated_time_ms`. Aggregators' heartbeats keep the estimate, so their freshness waits for no disk.
+- **Test:** `TestStatusTimeNeverDecreasesAcrossReplicasAndRestarts` failed without the fix, by 1,005 ms.
+- **Cost:** The call may commit an empty entry, and waits up to 0.5 s for slow disks.

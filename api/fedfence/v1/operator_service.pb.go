@@ -400,14 +400,17 @@ func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetClusterStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	Aggregators   []*AggregatorPresence  `protobuf:"bytes,5,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Committed ledger time, which never decreases.
+	TimeMs      int64                 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Leader      string                `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Members     []*Member             `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Aggregators []*AggregatorPresence `protobuf:"bytes,5,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// The time that the leader would stamp on an entry now. Earlier releases return it as time_ms.
+	EstimatedTimeMs int64 `protobuf:"varint,6,opt,name=estimated_time_ms,json=estimatedTimeMs,proto3" json:"estimated_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
@@ -473,6 +476,13 @@ func (x *GetClusterStatusResponse) GetAggregators() []*AggregatorPresence {
 		return x.Aggregators
 	}
 	return nil
+}
+
+func (x *GetClusterStatusResponse) GetEstimatedTimeMs() int64 {
+	if x != nil {
+		return x.EstimatedTimeMs
+	}
+	return 0
 }
 
 type AddMemberRequest struct {
@@ -1115,13 +1125,14 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xd9\x01\n" +
+	"\x17GetClusterStatusRequest\"\x85\x02\n" +
 	"\x18GetClusterStatusResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12-\n" +
 	"\amembers\x18\x04 \x03(\v2\x13.fedfence.v1.MemberR\amembers\x12A\n" +
-	"\vaggregators\x18\x05 \x03(\v2\x1f.fedfence.v1.AggregatorPresenceR\vaggregators\"@\n" +
+	"\vaggregators\x18\x05 \x03(\v2\x1f.fedfence.v1.AggregatorPresenceR\vaggregators\x12*\n" +
+	"\x11estimated_time_ms\x18\x06 \x01(\x03R\x0festimatedTimeMs\"@\n" +
 	"\x10AddMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +

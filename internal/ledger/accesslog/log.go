@@ -38,6 +38,9 @@ type Log struct {
 	bufferMutex sync.Mutex
 	buffer      []byte
 
+	// syncMutex precedes fileMutex. It makes SyncEntries wait for an fsync that another call has begun.
+	syncMutex sync.Mutex
+
 	// fileMutex precedes bufferMutex. file is nil before the first write and after a failed one.
 	fileMutex  sync.Mutex
 	file       *os.File
@@ -104,6 +107,8 @@ func (l *Log) writeLines(lines []byte) (writtenBytes int, err error) {
 
 // SyncEntries makes all earlier entries survive a power loss. It does not block WriteEntries meanwhile.
 func (l *Log) SyncEntries() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
 	if err := l.WriteEntries(); err != nil {
 		return err
 	}
@@ -114,7 +119,10 @@ func (l *Log) SyncEntries() error {
 	if file == nil || !isUnsynced {
 		return nil
 	}
-	if err := file.Sync(); !errors.Is(err, os.ErrClosed) { // closeFile syncs too.
+	if err := file.Sync(); err != nil && !errors.Is(err, os.ErrClosed) { // closeFile syncs too.
+		l.fileMutex.Lock()
+		defer l.fileMutex.Unlock()
+		l.isUnsynced = true
 		return err
 	}
 	return nil

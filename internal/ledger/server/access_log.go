@@ -19,26 +19,42 @@ import (
 const (
 	accessLogDirectoryName = "access-log"
 	accessLogSyncInterval  = time.Second
+	// accessLogSyncTimeout bounds the wait of a read for a slow disk. With timeRefreshTimeout it is below the clients' attempt timeout.
+	accessLogSyncTimeout = 250 * time.Millisecond
 )
 
 var errAccessLog = newUnavailableError("replica cannot write its access log")
 
+// roleLog is the access log of one role, whose concurrent reads share an fsync.
+type roleLog struct {
+	*accesslog.Log
+	syncs boundedBarrier
+}
+
+// commitEntries writes the earlier entries, and waits at most accessLogSyncTimeout until they are durable.
+func (l *roleLog) commitEntries(ctx context.Context) error {
+	if err := l.WriteEntries(); err != nil {
+		return err
+	}
+	return l.syncs.awaitWrite(ctx, accessLogSyncTimeout, 0, nil, l.SyncEntries)
+}
+
 // newAccessLogs returns one log for each role that reads.
-func newAccessLogs(config *node.Config) map[pki.Role]*accesslog.Log {
-	logs := make(map[pki.Role]*accesslog.Log)
+func newAccessLogs(config *node.Config) map[pki.Role]*roleLog {
+	logs := make(map[pki.Role]*roleLog)
 	for _, role := range append([]pki.Role{protocol.PatientReader, pki.RoleAggregator}, pki.ClientRoles...) {
-		logs[role] = accesslog.New(filepath.Join(config.DataDirectory, accessLogDirectoryName, string(role)), config.AccessLogBytes)
+		logs[role] = &roleLog{Log: accesslog.New(filepath.Join(config.DataDirectory, accessLogDirectoryName, string(role)), config.AccessLogBytes)}
 	}
 	return logs
 }
 
 // recordAccess completes and logs the caller's read. The caller may have the data only if it returns nil:
-// a person's entry must first reach the operating system. Aggregators never wait, so no disk delays a round.
+// a person's entry must first pass commitEntries. Aggregators never wait, so no disk delays a round.
 func (s *server) recordAccess(ctx context.Context, access *fedfencev1.Access) error {
 	caller := getCaller(ctx)
 	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", getAdmittedCall(ctx).credential.GetSerialNumber())
 	err := s.appendAccess(caller.Role, access)
-	if caller.Role != pki.RoleAggregator && (err != nil || s.accessLogs[caller.Role].WriteEntries() != nil) {
+	if caller.Role != pki.RoleAggregator && (err != nil || s.accessLogs[caller.Role].commitEntries(ctx) != nil) {
 		return errAccessLog
 	}
 	return nil

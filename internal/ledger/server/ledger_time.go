@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
@@ -16,34 +14,12 @@ const timeCommitDelay = 50 * time.Millisecond
 const timeRefreshTimeout = 500 * time.Millisecond
 
 // timeRefreshes lets concurrent reads share an entry that advances ledger time.
-type timeRefreshes struct {
-	sharedBarrier
-	// lastStartTime belongs to the running barrier.
-	lastStartTime time.Time
-	// pendingDeadline is timeRefreshTimeout after the proposal of the pending entry, or nil.
-	pendingDeadline atomic.Pointer[time.Time]
-}
+type timeRefreshes struct{ boundedBarrier }
 
 // awaitCommit shares a call of proposeTime, unless isCurrent. It returns nil after timeRefreshTimeout, because
-// the committed time never decreases either. After pendingDeadline it does so at once, so reads do not fill their lane.
+// the committed time never decreases either.
 func (r *timeRefreshes) awaitCommit(ctx context.Context, isCurrent func() bool, proposeTime func() error) error {
-	deadline := cmp.Or(r.pendingDeadline.Load(), new(time.Now().Add(timeRefreshTimeout)))
-	waitContext, cancel := context.WithDeadline(ctx, *deadline)
-	defer cancel()
-	err := r.awaitBarrier(waitContext, 0, func() error {
-		if isCurrent() {
-			return nil
-		}
-		time.Sleep(time.Until(r.lastStartTime.Add(timeCommitDelay)))
-		r.lastStartTime = time.Now()
-		r.pendingDeadline.Store(new(r.lastStartTime.Add(timeRefreshTimeout)))
-		defer r.pendingDeadline.Store(nil)
-		return proposeTime()
-	})
-	if waitContext.Err() != nil {
-		return ctx.Err()
-	}
-	return err
+	return r.awaitWrite(ctx, timeRefreshTimeout, timeCommitDelay, isCurrent, proposeTime)
 }
 
 // reportsLedgerTime is true of the reads that return ledger time, or decide with it whether a mandate has expired.
@@ -57,11 +33,19 @@ func reportsLedgerTime(procedure string) bool {
 	return false
 }
 
-// awaitCurrentTime is awaitBarrier, and commits an entry if the last one is more than timeCommitDelay older than the call.
+// awaitCurrentTime is awaitBarrier, and refreshTime for the time of the call.
 func (s *server) awaitCurrentTime(ctx context.Context) error {
 	estimateMs, isConfirmed := s.replica.GetLedgerTime()
-	if err := s.awaitBarrier(ctx); err != nil || !isConfirmed || s.isTimeCommitted(estimateMs) {
+	if err := s.awaitBarrier(ctx); err != nil || !isConfirmed {
 		return err
+	}
+	return s.refreshTime(ctx, estimateMs)
+}
+
+// refreshTime commits an entry if the last one is more than timeCommitDelay older than estimateMs.
+func (s *server) refreshTime(ctx context.Context, estimateMs int64) error {
+	if s.isTimeCommitted(estimateMs) {
+		return nil
 	}
 	isCurrent := func() bool {
 		estimateMs, _ := s.replica.GetLedgerTime()

@@ -9,21 +9,37 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func TestReportedTimeNeverDecreasesAcrossReplicasAndRestarts(t *testing.T) {
 	t.Parallel()
+	checkTimeNeverDecreases(t, func(c *testCluster, index int) (int64, error) {
+		response, err := c.connectAs("", index).GetClusterInfo(c.ctx, new(fedfencev1.GetClusterInfoRequest))
+		return response.GetCluster().GetTimeMs(), err
+	})
+}
+
+func TestStatusTimeNeverDecreasesAcrossReplicasAndRestarts(t *testing.T) {
+	t.Parallel()
+	checkTimeNeverDecreases(t, func(c *testCluster, index int) (int64, error) {
+		response, err := c.connectAs(pki.RoleOperator, index).GetClusterStatus(c.ctx, new(fedfencev1.GetClusterStatusRequest))
+		return response.GetTimeMs(), err
+	})
+}
+
+func checkTimeNeverDecreases(t *testing.T, fetchTimeMs func(c *testCluster, index int) (int64, error)) {
 	c := startCluster(t)
 	var previousMs int64
 	readTime := func(index int) {
-		var response *fedfencev1.GetClusterInfoResponse
+		var timeMs int64
 		c.waitUntil(func() bool {
 			var err error
-			response, err = c.connectAs("", index).GetClusterInfo(c.ctx, new(fedfencev1.GetClusterInfoRequest))
+			timeMs, err = fetchTimeMs(c, index)
 			return err == nil
 		})
-		require.GreaterOrEqual(t, response.GetCluster().GetTimeMs(), previousMs)
-		previousMs = response.GetCluster().GetTimeMs()
+		require.GreaterOrEqual(t, timeMs, previousMs)
+		previousMs = timeMs
 	}
 	for index, endTime := 0, time.Now().Add(time.Second); previousMs < endTime.UnixMilli(); index++ {
 		require.Less(t, time.Since(endTime), waitTimeout, "ledger time must advance")

@@ -23,11 +23,14 @@ func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.Get
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	status, err := s.sendHeartbeat(ctx, &fedfencev1.HeartbeatRequest{})
+	if err == nil && status.GetClockConfirmed() {
+		err = s.refreshTime(ctx, status.GetTimeMs())
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &fedfencev1.GetClusterStatusResponse{
-		Position: status.GetPosition(), TimeMs: status.GetTimeMs(), Leader: status.GetLeader(),
+		Position: status.GetPosition(), TimeMs: s.ledger.GetState().TimeMs, EstimatedTimeMs: status.GetTimeMs(), Leader: status.GetLeader(),
 		Members: status.GetMembers(), Aggregators: status.GetAggregators(),
 	}, nil
 }

@@ -23,7 +23,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
@@ -61,7 +60,7 @@ type server struct {
 	seeds []*fedfencev1.Member
 	// node has the secrets, which getSecrets brings up to date.
 	node       *node.Config
-	accessLogs map[pki.Role]*accesslog.Log
+	accessLogs map[pki.Role]*roleLog
 
 	aggregatorClient *http.Client
 	// revealsEligibility maps a termsKey to the result of classifyStudy.

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -58,4 +60,35 @@ func (b *sharedBarrier) runGroups(interval time.Duration, runBarrier func() erro
 		}
 		time.Sleep(interval)
 	}
+}
+
+// boundedBarrier lets concurrent reads share a disk write, for which they wait only a limited time.
+type boundedBarrier struct {
+	sharedBarrier
+	// lastStartTime belongs to the running barrier.
+	lastStartTime time.Time
+	// pendingDeadline is the timeout after the start of the pending write, or nil.
+	pendingDeadline atomic.Pointer[time.Time]
+}
+
+// awaitWrite shares a call of runWrite, unless isWritten, which may be nil. The calls start at least minInterval apart.
+// It returns nil after timeout. After pendingDeadline it does so at once, so reads do not fill their lane.
+func (b *boundedBarrier) awaitWrite(ctx context.Context, timeout, minInterval time.Duration, isWritten func() bool, runWrite func() error) error {
+	deadline := cmp.Or(b.pendingDeadline.Load(), new(time.Now().Add(timeout)))
+	waitContext, cancel := context.WithDeadline(ctx, *deadline)
+	defer cancel()
+	err := b.awaitBarrier(waitContext, 0, func() error {
+		if isWritten != nil && isWritten() {
+			return nil
+		}
+		time.Sleep(time.Until(b.lastStartTime.Add(minInterval)))
+		b.lastStartTime = time.Now()
+		b.pendingDeadline.Store(new(b.lastStartTime.Add(timeout)))
+		defer b.pendingDeadline.Store(nil)
+		return runWrite()
+	})
+	if waitContext.Err() != nil {
+		return ctx.Err()
+	}
+	return err
 }

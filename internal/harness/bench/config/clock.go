@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -94,5 +95,5 @@ func sampleOffset(ctx context.Context, operator *client.Client) (offset, halfTri
 		return 0, 0, fmt.Errorf("read ledger time: %w", err)
 	}
 	halfTrip = time.Since(sendTime) / 2
-	return history.ConvertLedgerTime(status.GetTimeMs()).Sub(history.ConvertTime(sendTime.Add(halfTrip))), halfTrip, nil
+	return history.ConvertLedgerTime(cmp.Or(status.GetEstimatedTimeMs(), status.GetTimeMs())).Sub(history.ConvertTime(sendTime.Add(halfTrip))), halfTrip, nil
 }
