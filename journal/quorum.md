@@ -33,5 +33,7 @@ Two alternatives were rejected on paper. Proposing a replacement only once the o
 not close it. A replica that refuses to acknowledge its own replacement stalls the cluster when the third disk is empty.
 
 Each fault now has a scripted test, because the 20 seeds of an ordinary test run reach only the first.
+Each fix was later removed in turn. No test failed for the third, because the snapshot now arrived within the cold start's delay.
+`TestVotersThatLackCommittedEntriesWaitForTheLearnersSnapshot` delays it, and fails without that fix.
 
 With these fixes, seeds 0 to 19,999 of `TestOverlappingRecoveries` and 0 to 2,999 of `TestRandomFaults` pass.

@@ -309,7 +309,15 @@ func TestLearnerSuppliesEntriesThatTheVotersLack(t *testing.T) {
 	})
 }
 
+func TestVotersThatLackCommittedEntriesWaitForTheLearnersSnapshot(t *testing.T) {
+	runReplacementWithSnapshotDelay(t, 5*time.Second, (*replicasim.Replica).RestoreFiles)
+}
+
 func runReplacementWithoutOtherVoter(t *testing.T, damageLeader func(*replicasim.Replica, replicasim.DiskImage)) {
+	runReplacementWithSnapshotDelay(t, 0, damageLeader)
+}
+
+func runReplacementWithSnapshotDelay(t *testing.T, snapshotDelay time.Duration, damageLeader func(*replicasim.Replica, replicasim.DiskImage)) {
 	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
 		leader, copied, behind := replicas[0], replicas[1], replicas[2]
@@ -324,6 +332,10 @@ func runReplacementWithoutOtherVoter(t *testing.T, damageLeader func(*replicasim
 		s.Network.UnblockLinks()
 		s.waitUntilLearnerIsAdmitted(leader)
 		s.RunFor(100 * time.Millisecond)
+		for _, voter := range []*replicasim.Replica{leader, behind} {
+			voter.RefusesSnapshots = true
+			s.ScheduleAction(snapshotDelay, func() { voter.RefusesSnapshots = false })
+		}
 		damageLeader(leader, leaderImage)
 		leader.StartProcess()
 		behind.RestoreVolume(image)
