@@ -154,6 +154,8 @@ const (
 	// A key rotation to protocol.GetDisabledKey, which leaves the patient without a key.
 	RevocationKind_REVOCATION_KIND_KEY_DISABLED    RevocationKind = 51
 	RevocationKind_REVOCATION_KIND_ACCOUNT_CLOSURE RevocationKind = 60
+	// Only with omits_contributions: the replica cannot obtain the record, so the kind and the nonce are unknown.
+	RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE RevocationKind = 61
 )
 
 // Enum value maps for RevocationKind.
@@ -167,16 +169,18 @@ var (
 		50: "REVOCATION_KIND_DEVICE",
 		51: "REVOCATION_KIND_KEY_DISABLED",
 		60: "REVOCATION_KIND_ACCOUNT_CLOSURE",
+		61: "REVOCATION_KIND_RECORD_UNAVAILABLE",
 	}
 	RevocationKind_value = map[string]int32{
-		"REVOCATION_KIND_UNSPECIFIED":     0,
-		"REVOCATION_KIND_PATIENT":         1,
-		"REVOCATION_KIND_REGISTRAR":       2,
-		"REVOCATION_KIND_KEY_ROTATION":    3,
-		"REVOCATION_KIND_RESTORE":         4,
-		"REVOCATION_KIND_DEVICE":          50,
-		"REVOCATION_KIND_KEY_DISABLED":    51,
-		"REVOCATION_KIND_ACCOUNT_CLOSURE": 60,
+		"REVOCATION_KIND_UNSPECIFIED":        0,
+		"REVOCATION_KIND_PATIENT":            1,
+		"REVOCATION_KIND_REGISTRAR":          2,
+		"REVOCATION_KIND_KEY_ROTATION":       3,
+		"REVOCATION_KIND_RESTORE":            4,
+		"REVOCATION_KIND_DEVICE":             50,
+		"REVOCATION_KIND_KEY_DISABLED":       51,
+		"REVOCATION_KIND_ACCOUNT_CLOSURE":    60,
+		"REVOCATION_KIND_RECORD_UNAVAILABLE": 61,
 	}
 )
 
@@ -520,6 +524,7 @@ type GetAuditRequest struct {
 	// document. If it is positive, those approved at or before it also lack the document.
 	KnownTermsPosition *uint64 `protobuf:"varint,5,opt,name=known_terms_position,json=knownTermsPosition,proto3,oneof" json:"known_terms_position,omitempty"`
 	// Omits the contributions and the mandates' totals, and so needs neither manifests nor the bucket.
+	// The call then also succeeds without an archived record: it omits the ended mandate of such a grant.
 	OmitsContributions bool `protobuf:"varint,6,opt,name=omits_contributions,json=omitsContributions,proto3" json:"omits_contributions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1452,7 +1457,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
 	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
 	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03\x12\x15\n" +
-	"\x11COVERAGE_EXCLUDED\x10(*\x8f\x02\n" +
+	"\x11COVERAGE_EXCLUDED\x10(*\xb7\x02\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
@@ -1461,7 +1466,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x17REVOCATION_KIND_RESTORE\x10\x04\x12\x1a\n" +
 	"\x16REVOCATION_KIND_DEVICE\x102\x12 \n" +
 	"\x1cREVOCATION_KIND_KEY_DISABLED\x103\x12#\n" +
-	"\x1fREVOCATION_KIND_ACCOUNT_CLOSURE\x10<2\xe8\x01\n" +
+	"\x1fREVOCATION_KIND_ACCOUNT_CLOSURE\x10<\x12&\n" +
+	"\"REVOCATION_KIND_RECORD_UNAVAILABLE\x10=2\xe8\x01\n" +
 	"\x0ePatientService\x12>\n" +
 	"\x05Write\x12\x19.fedfence.v1.WriteRequest\x1a\x1a.fedfence.v1.WriteResponse\x12M\n" +
 	"\n" +

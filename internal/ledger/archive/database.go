@@ -200,6 +200,17 @@ func (r *Reader) ReadRecordRow(k schema.Key, row schema.RecordRow) (schema.Recor
 	return row, nil
 }
 
+// ReadResult returns the record at position with an empty command. It needs no segment.
+func (r *Reader) ReadResult(position uint64) (record *fedfencev1.Record, err error) {
+	err = schema.ReadRequiredRow(r.Reader, schema.GetRecordKey(position), func(value []byte) (err error) {
+		if record, err = schema.RecordRow(value).ParseOriginal(new(fedfencev1.Command)); err == nil {
+			record.Command = new(fedfencev1.Command)
+		}
+		return err
+	})
+	return record, err
+}
+
 // ListRoundEvents returns the round events after afterPosition, through throughPosition. It stops
 // after the one with which their size reaches maxBytes. r must read a snapshot.
 func (r *Reader) ListRoundEvents(afterPosition, throughPosition uint64, maxBytes int) (rounds []*fedfencev1.Round, isComplete bool, err error) {

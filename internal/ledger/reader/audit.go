@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -46,6 +47,7 @@ func (r *Reader) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 }
 
 // GetConsentHistory is GetAudit without the contributions and their totals. It reads no manifest.
+// Clients need it for their writes, so it also succeeds without a segment whose repair has failed.
 func (r *Reader) GetConsentHistory(ctx context.Context, patient protocol.PatientID, nowMs int64, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
 	return r.readAuditPage(ctx, patient, nowMs, 0, encodedToken)
 }
@@ -61,6 +63,7 @@ func (r *Reader) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 		}
 		cluster := s.GetClusterInfo(nowMs)
 		a := newAudit(s, patient, token.position, cluster.TimeMs)
+		a.allowsUnavailableRecords = contributionLimit == 0
 		a.response.Cluster, a.response.ClosureTimeMs, a.response.KeyGeneration = cluster, s.Patient.ClosureTimeMs, s.Patient.KeyGeneration
 		if err := errors.Join(token.state.restoreState(a), a.addRestoreNotice(), a.rewindAccount(ctx)); err != nil {
 			return nil, err
@@ -103,7 +106,8 @@ type audit struct {
 	// unended holds the window's mandates that no event has ended so far, by study.
 	unended map[uint32]*fedfencev1.AuditMandate
 	// nextWindowStart is 0 in the last window.
-	nextWindowStart uint64
+	nextWindowStart          uint64
+	allowsUnavailableRecords bool
 }
 
 func newAudit(reader *Snapshot, patient protocol.PatientID, position uint64, timeMs int64) *audit {
@@ -199,12 +203,24 @@ func (a *audit) addRestoreNotice() error {
 	})
 }
 
+// readRecord returns an empty command for an unavailable record, unless it is that of the last restore.
+func (a *audit) readRecord(position uint64) (*fedfencev1.Record, error) {
+	record, err := schema.ReadRecord(a.reader, position)
+	if missing, isMissing := errors.AsType[*segment.MissingError](err); !isMissing || !missing.IsUnavailable || !a.allowsUnavailableRecords {
+		return record, err
+	}
+	if record, err = a.reader.ReadResult(position); err == nil && position == a.reader.RestorePosition {
+		record.Command.Kind = &fedfencev1.Command_Restore{Restore: new(fedfencev1.Restore)}
+	}
+	return record, err
+}
+
 func (a *audit) endMandates(position uint64, event schema.ConsentEvent) error {
 	state := fedfencev1.MandateState_MANDATE_STATE_REVOKED
 	if event.IsGrant {
 		state = fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED
 	} else if event.Study == protocol.AllStudies && len(a.unended) > 0 && position <= a.reader.RestorePosition {
-		record, err := schema.ReadRecord(a.reader, position)
+		record, err := a.readRecord(position)
 		if err != nil {
 			return err
 		}
@@ -222,25 +238,28 @@ func (a *audit) endMandates(position uint64, event schema.ConsentEvent) error {
 }
 
 func (a *audit) addEvent(position uint64, event schema.ConsentEvent) error {
-	record, err := schema.ReadRecord(a.reader, position)
+	record, err := a.readRecord(position)
 	if err != nil {
 		return err
 	}
 	if event.IsGrant {
-		return a.addMandate(record)
+		return a.addMandate(record, event.Study)
 	}
 	return a.addRevocation(record, event.Study)
 }
 
-func (a *audit) addMandate(record *fedfencev1.Record) error {
+func (a *audit) addMandate(record *fedfencev1.Record, studyID uint32) error {
+	study := a.studies[studyID]
+	if study == nil {
+		study = &studyAudit{reader: a.reader, study: a.reader.GetStudy(studyID), firstGrantPosition: record.Position}
+		a.studies[studyID] = study
+	}
+	if record.Command.GetKind() == nil {
+		return nil // The mandate has ended: the grant of any other stays in the database.
+	}
 	grant, err := schema.ParseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
 	if err != nil {
 		return err
-	}
-	study := a.studies[grant.Study]
-	if study == nil {
-		study = &studyAudit{reader: a.reader, study: a.reader.GetStudy(grant.Study)}
-		a.studies[grant.Study] = study
 	}
 	mandate := &fedfencev1.AuditMandate{
 		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ConvertScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
@@ -265,6 +284,8 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 	kind := fedfencev1.RevocationKind_REVOCATION_KIND_PATIENT
 	var nonce []byte
 	switch record.Command.GetKind().(type) {
+	case nil:
+		kind = fedfencev1.RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE
 	case *fedfencev1.Command_RegistrarRevoke:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
 		if closesAccount(record) {

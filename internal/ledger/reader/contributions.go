@@ -24,6 +24,8 @@ type mandateAudit struct {
 type studyAudit struct {
 	reader *Snapshot
 	study  *fedfencev1.Study
+	// firstGrantPosition is that of the window's first grant, which mandates may omit.
+	firstGrantPosition uint64
 	// mandates is in grant order. Iteration removes them from the end.
 	mandates []*mandateAudit
 	// current is nil after the oldest contribution.

@@ -58,7 +58,7 @@ func (a *audit) addStudies(participations []Participation) error {
 		if study == nil {
 			continue
 		}
-		terms, err := listTermsSince(a.reader, p.Study, study.mandates[0].GrantPosition)
+		terms, err := listTermsSince(a.reader, p.Study, study.firstGrantPosition)
 		if err != nil {
 			return err
 		}

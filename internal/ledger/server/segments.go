@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,23 +68,30 @@ func (s *server) listSegmentPeers() (sources []segment.Source) {
 }
 
 // runWithSegments repeats read, which must have no effect if it fails, after fetching each segment that it lacks.
+// It does so after a failed fetch too, because some reads then proceed without the segment.
 func (s *server) runWithSegments(ctx context.Context, read func() error) error {
-	for fetched := make(map[segment.Hash]bool); ; {
+	for fetchErrors := make(map[segment.Hash]error); ; {
 		err := read()
 		missing, isMissing := errors.AsType[*segment.MissingError](err)
-		if !isMissing || fetched[missing.Reference.Hash] {
+		if !isMissing {
 			return err
 		}
-		fetched[missing.Reference.Hash] = true
-		if err := s.awaitSegment(ctx, missing.Reference); err != nil {
-			return err
+		if fetchErr, wasFetched := fetchErrors[missing.Reference.Hash]; wasFetched {
+			return cmp.Or(fetchErr, err)
 		}
+		fetchErr := s.awaitSegment(ctx, missing)
+		if fetchErr != nil && ctx.Err() != nil {
+			return fetchErr
+		}
+		fetchErrors[missing.Reference.Hash] = fetchErr
 	}
 }
 
-func (s *server) awaitSegment(ctx context.Context, reference segment.Reference) error {
+func (s *server) awaitSegment(ctx context.Context, missing *segment.MissingError) error {
+	reference := missing.Reference
 	var lostTimeout <-chan time.Time
-	if s.segments.IsLost(reference) {
+	// A peer that does not answer must not use up the timeout of each read of a consent history.
+	if missing.IsUnavailable && reference.TimeMs == segment.PinnedTimeMs || s.segments.IsLost(reference) {
 		lostTimeout = time.After(lostReadTimeout)
 	}
 	// The fetch outlives the call, so that the client's retry does not begin it again.

@@ -1,10 +1,12 @@
 package statemachine
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -37,4 +39,40 @@ func TestConsentHistoryHasEveryWindowAndNeedsNoManifest(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first.GetMandates()[0].GetEndPosition(), second.GetRevocations()[0].GetPosition())
 	require.Empty(t, second.GetNextPageToken())
+}
+
+func TestConsentHistoryNeedsNoSegmentWhoseRepairHasFailed(t *testing.T) {
+	m := newSpannedLedger(t)
+	m.migrateSpans(t)
+	require.NoError(t, m.ledger.AppendRestore(protocol.NewID(), 1))
+	readHistories := func() (histories []*fedfencev1.GetAuditResponse) {
+		for patient := range byte(testPatientCount) {
+			history, err := m.ledger.GetConsentHistory(t.Context(), protocol.PatientID{patient}, 0, nil)
+			require.NoError(t, err)
+			histories = append(histories, history)
+		}
+		return histories
+	}
+	complete := readHistories()
+	require.NoError(t, m.fileSystem.RemoveAll("state/segments"))
+	_, err := m.ledger.GetConsentHistory(t.Context(), protocol.PatientID{1}, 0, nil)
+	require.ErrorAs(t, err, new(*segment.MissingError), "no repair was attempted")
+	replicator, err := segment.NewReplicator(m.ledger.segments, func() []segment.Source { return nil }, nil)
+	require.NoError(t, err)
+	for _, reference := range m.ledger.ListSegments() {
+		require.ErrorIs(t, replicator.RepairSegment(t.Context(), reference), segment.ErrLost)
+	}
+
+	for patient, actual := range readHistories() {
+		expected := complete[patient]
+		expected.Mandates = slices.DeleteFunc(expected.Mandates, func(mandate *fedfencev1.AuditMandate) bool {
+			return mandate.State != fedfencev1.MandateState_MANDATE_STATE_SUSPENDED
+		})
+		for _, revocation := range expected.Revocations[:len(expected.Revocations)-1] {
+			revocation.Kind, revocation.Nonce = fedfencev1.RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE, nil
+		}
+		require.Equal(t, expected.String(), actual.String())
+	}
+	_, err = m.ledger.GetAudit(t.Context(), protocol.PatientID{1}, 0, 1, nil)
+	require.ErrorAs(t, err, new(*segment.MissingError))
 }

@@ -133,14 +133,18 @@ func (r *Replicator) GetRepairCount() uint64 { return r.repairCount.Load() }
 
 // RepairSegment stores an intact local copy.
 func (r *Replicator) RepairSegment(ctx context.Context, reference Reference) error {
-	return r.repairSegment(ctx, reference, r.readObject)
+	err := r.repairSegment(ctx, reference, r.readObject)
+	if err != nil {
+		r.store.unavailable.Store(reference.Hash, true)
+	}
+	return err
 }
 
 func (r *Replicator) repairSegment(ctx context.Context, reference Reference, readObject Source) error {
 	// The read that failed may have had a transient cause, or another repair may have finished.
 	_, readErr := r.store.ReadSegment(reference)
 	if readErr == nil {
-		r.store.present.Store(reference.Hash, true)
+		r.store.setPresent(reference.Hash)
 		return nil
 	}
 	data, err := r.fetchCopy(ctx, reference, readObject)

@@ -17,7 +17,9 @@ import (
 // MissingError means that the local copy of a segment is absent or corrupt.
 type MissingError struct {
 	Reference Reference
-	cause     error
+	// IsUnavailable is set if the last repair of the segment has failed.
+	IsUnavailable bool
+	cause         error
 }
 
 func (e *MissingError) Error() string {
@@ -33,6 +35,8 @@ type Store struct {
 	checkDiskSpace func(sizeBytes uint64) error
 	// present has the Hash of each file that no read has found missing or corrupt.
 	present sync.Map
+	// unavailable has the Hash of each segment whose last repair has failed.
+	unavailable sync.Map
 	// writingBytes is the size of the writes in progress, which the free space may not reflect yet.
 	writingBytes atomic.Uint64
 }
@@ -80,8 +84,13 @@ func (s *Store) WriteSegment(reference Reference, data []byte) (err error) {
 	if err != nil {
 		return fmt.Errorf("write segment %v: %w", reference.Hash, err)
 	}
-	s.present.Store(reference.Hash, true)
+	s.setPresent(reference.Hash)
 	return nil
+}
+
+func (s *Store) setPresent(hash Hash) {
+	s.present.Store(hash, true)
+	s.unavailable.Delete(hash)
 }
 
 // ReadValue returns one value, ErrNoEntry or a *MissingError.
@@ -101,7 +110,8 @@ func (s *Store) readVerified(reference Reference, read func(io.ReaderAt) ([]byte
 	data, err := s.readFile(reference.Hash, read)
 	if err != nil && !errors.Is(err, ErrNoEntry) {
 		s.present.Delete(reference.Hash)
-		return nil, &MissingError{reference, err}
+		_, isUnavailable := s.unavailable.Load(reference.Hash)
+		return nil, &MissingError{reference, isUnavailable, err}
 	}
 	return data, err
 }
