@@ -130,16 +130,6 @@ func (l *LinkedPatient) isFinished(nonce protocol.ID) bool {
 	return !l.Patient.GetState().hasRevocation(nonce)
 }
 
-// recordAnswer needs no lock to end request in storage. Sending it again would end any mandate that was granted since.
-func (l *LinkedPatient) recordAnswer(request RevocationRequest) {
-	if l.Patient.revocations != nil {
-		answer := request
-		answer.Nonce, answer.ReplacedNonces, answer.IsAnswer = protocol.NewID(), request.listNonces(), true
-		l.Patient.applyRequest(answer)
-	}
-	l.Patient.applyUpdate(func(state *PatientState) { state.removeRevocation(request.Nonce) })
-}
-
 // sendRevocations also ends the mandates of which the device learns only from the ledger, except
 // those that were granted after one of the request's receipts. It records the answers in memory.
 func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationRequest, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
@@ -172,7 +162,7 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 			}
 		}
 		if len(active) == 0 {
-			l.recordAnswer(request)
+			l.Patient.recordAnswer(request)
 			return receipts, nil
 		}
 		if l.isFinished(nonce) {

@@ -97,6 +97,9 @@ func (p *Patient) sendWrite(ctx context.Context, write *fedfencev1.SignedPayload
 	}
 	receipt, err := p.commitWrite(ctx, write, options)
 	if GetRejection(err) != nil {
+		if revocation, ok := payload.(*protocol.Revocation); ok {
+			p.recordRejectedRevocation(revocation)
+		}
 		p.applyUpdate(func(state *PatientState) { state.recordRejection(write, payload) })
 	}
 	if err != nil {

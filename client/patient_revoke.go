@@ -173,9 +173,29 @@ func (p *Patient) lookUpStudy(ctx context.Context, request *RevocationRequest, o
 		return nil
 	}
 	study, err := p.client.FindStudy(ctx, request.StudyName, options...)
-	if nonce := request.Nonce; GetRejection(err) != nil {
-		p.applyUpdate(func(state *PatientState) { state.removeRevocation(nonce) })
+	if GetRejection(err) != nil {
+		p.recordAnswer(*request)
 	}
 	request.Study = study.GetId()
 	return err
+}
+
+// recordAnswer needs no lock to end request in storage. Sending it again would end any mandate that was granted since.
+func (p *Patient) recordAnswer(request RevocationRequest) {
+	if p.revocations != nil {
+		answer := request
+		answer.Nonce, answer.ReplacedNonces, answer.IsAnswer = protocol.NewID(), request.listNonces(), true
+		p.applyRequest(answer)
+	}
+	p.applyUpdate(func(state *PatientState) { state.removeRevocation(request.Nonce) })
+}
+
+// recordRejectedRevocation is recordAnswer for the pending request of revocation. Training stays stopped for its mandates.
+func (p *Patient) recordRejectedRevocation(revocation *protocol.Revocation) {
+	state := p.GetState()
+	requests := state.listRevocations()
+	if index := findRequest(requests, revocation.Nonce); index >= 0 {
+		requests[index].Mandates = state.listRevokedMandates(revocation.Study)
+		p.recordAnswer(requests[index])
+	}
 }

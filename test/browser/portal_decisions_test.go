@@ -135,6 +135,9 @@ func (r *decisionRunner) runStep(action, argument string) {
 	case "revoke_missing_study":
 		r.missingStudyID++
 		r.revokeStudy(r.missingStudyID)
+	case "revoke_future_study":
+		r.revokeStudy(len(r.studyNames) + 1)
+		r.waitForText("#status", "may still be in force")
 	case "other_grant":
 		callLedger[any](e, "patient", "grant", e.recoverIdentityFile(r.recoveryCode), argument, "--yes")
 	case "other_revoke":
@@ -152,7 +155,7 @@ func (r *decisionRunner) runStep(action, argument string) {
 	case "restore":
 		r.portal.stopProcess()
 		e.restoreBackup(r.backupDirectory)
-		r.createStudies(r.studyNames[1], r.studyNames[0])
+		r.createStudies(r.studyNames[1], r.studyNames[0], "gamma")
 		r.portal = e.startPortal()
 	case "learn_restore":
 		network := *r.network.Load()

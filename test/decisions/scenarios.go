@@ -11,6 +11,8 @@
 //	revoke STUDY|all              The client revokes. Online it gets the answer, and otherwise the call times out.
 //	revoke_by_unknown_name STUDY  The same, for a study whose ID the client has not stored.
 //	revoke_missing_study          The same, for a new ID or name that no study has.
+//	revoke_future_study gamma|3   The online client revokes, by name or ID, a study that only the restored cluster has.
+//	                              It reports the rejection.
 //	other_grant STUDY             The other device grants, at the ledger's current position.
 //	other_revoke STUDY|all        The other device revokes.
 //	network STATE                 The client is online or offline. With drop_responses, only its requests arrive.
@@ -18,7 +20,7 @@
 //	wait_until_stored             Waits until the storage has a pending revocation, without a call of the client.
 //	restart                       The client loses its memory.
 //	restore                       The cluster is restored from a backup that has only the enrollment. The studies are
-//	                              created again, with their IDs exchanged. The offline client does not learn of it.
+//	                              created again, with their IDs exchanged, and then gamma. The offline client does not learn of it.
 //	learn_restore                 The client restarts with the restored cluster's description.
 //	resend                        The client goes online, and gets an answer to all that is pending or waiting.
 //	expect_active STUDY...        Exactly these studies have an active mandate in the ledger.

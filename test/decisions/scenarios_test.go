@@ -79,7 +79,7 @@ func TestScenarios(t *testing.T) {
 	}
 	restored := original.startRestoredCopy()
 	original.createStudies("alpha", "beta")
-	restored.createStudies("beta", "alpha")
+	restored.createStudies("beta", "alpha", "gamma")
 	for _, scenario := range scenarios {
 		for _, kind := range scenario.Clients {
 			t.Run(kind+"/"+scenario.Name, func(t *testing.T) {
@@ -141,6 +141,9 @@ func (r *runner) runStep(action, argument string) {
 	case "revoke_missing_study":
 		r.missingCount++
 		r.revokeStudy([]string{"missing", ""}[r.missingCount%2] + strconv.Itoa(100+r.missingCount))
+	case "revoke_future_study":
+		err := r.callRevoke(r.ctx, argument)
+		require.True(r.t, client.IsRejection(err, notFound), "error: %v", err)
 	case "other_grant":
 		r.grantElsewhere(argument)
 	case "other_revoke":

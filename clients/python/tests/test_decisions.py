@@ -42,7 +42,7 @@ def clusters(cluster, tmp_path_factory):
         (restored.cluster_file.parent / "portal-address").unlink()
         stack.enter_context(contextmanager(run_cluster)(restored, 1))
         create_studies(original, "alpha", "beta")
-        create_studies(restored, "beta", "alpha")
+        create_studies(restored, "beta", "alpha", "gamma")
         yield original, restored
 
 
@@ -104,6 +104,10 @@ class Runner:
     def run_revoke_missing_study(self):
         self.missing_count += 1
         self.run_revoke(100 + self.missing_count if self.missing_count % 2 else f"missing{self.missing_count}")
+
+    def run_revoke_future_study(self, study):
+        with pytest.raises(RejectionError, match="not_found"):
+            self.run_revoke(int(study) if study.isdigit() else study)
 
     def run_other_grant(self, name):
         other, study, keys = self.open_other_device(), self.current.studies[name], [self.patient.device_key.public_key]
@@ -175,7 +179,8 @@ def test_scenario(clusters, name, tmp_path):
 def test_spent_budget_follows_its_study_through_a_restore(clusters):
     original, restored = clusters
     terms = TERMS | {"privacy": {"epsilon": 4, "max_contributions": 2}}
-    for cluster, names in ((original, ["heart", "sleep"]), (restored, ["sleep", "heart"])):
+    # In the original cluster, "unused" takes the ID of gamma.
+    for cluster, names in ((original, ["unused", "heart", "sleep"]), (restored, ["sleep", "heart"])):
         for name in names:
             cluster.studies[name] = cluster.create_study(
                 {"weights": [0.0]}, name=name, terms=terms, max_weight=1, cohort_size=1000

@@ -129,10 +129,7 @@ class LinkedPatient(Revoker):
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
                 raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
             request = self._add_mandates(request, unsent)
-        # Sending it again would end any mandate that was granted since, so its end must not wait for a lock.
-        answer = RevocationRequest(request.cluster_id, request.study_id, request.study_name, is_answer=True)
-        self.store.apply_request(replace(answer, replaced_nonces=request.list_nonces(), mandates=request.mandates))
-        self.store.apply_update(lambda state: state.remove_revocation(request))
+        self._record_answer(request)
         return receipts
 
     def _add_mandates(self, request: RevocationRequest, mandates: tuple[RevokedMandate, ...]) -> RevocationRequest:

@@ -256,12 +256,6 @@ class Patient(Revoker):
             if not pending or pending.nonce != request.nonce:
                 raise NotPendingError
 
-        def record_rejection(state: ConsentState) -> None:
-            # Training stays stopped.
-            for mandate in state.list_revoked_mandates(request.study_id):
-                state.drop_mandate(mandate.study, mandate.position)
-            state.remove_revocation(request)
-
         def record_receipt(state: ConsentState) -> None:
             state.record_revocation(request.study_id, receipt.position)
             state.remove_revocation(request)
@@ -270,7 +264,9 @@ class Patient(Revoker):
             receipt = send_write(self.client, self._sign_request(request), check_pending if requires_pending else None)
         except RejectionError as error:
             if error.reason in FINAL_REASONS:
-                self.store.apply_update(record_rejection)
+                # Training stays stopped for these.
+                mandates = self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
+                self._record_answer(replace(request, mandates=mandates))
             raise
         self.store.apply_update(record_receipt)
         return [receipt]

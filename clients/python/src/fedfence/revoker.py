@@ -122,5 +122,11 @@ class Revoker(ABC):
             return replace(request, study_id=self.client.get_study(request.study_name).id)
         except RejectionError as error:
             if error.reason in FINAL_REASONS:
-                self.store.apply_update(lambda state: state.remove_revocation(request))
+                self._record_answer(request)
             raise
+
+    def _record_answer(self, request: RevocationRequest) -> None:
+        """End `request` in storage without a lock. Sending it again would end any mandate that was granted since."""
+        answer = RevocationRequest(request.cluster_id, request.study_id, request.study_name, is_answer=True)
+        self.store.apply_request(replace(answer, replaced_nonces=request.list_nonces(), mandates=request.mandates))
+        self.store.apply_update(lambda state: state.remove_revocation(request))
