@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -180,17 +181,17 @@ func TestBrowserDoesNotReturnToPageOfEarlierRelease(t *testing.T) {
 	})
 }
 
-// signReleasedRevocation returns the JSON of a pending revocation of study 1, as the earlier releases store it.
-func (p *page) signReleasedRevocation() string {
-	return evaluateScript[string](p, `Promise.all(['store.js', 'payload.js'].map(importModule))
-		.then(async ([{ getState }, { signRevocation }]) => JSON.stringify({ studyId: 1, signed: await signRevocation(getState().identity, 1) }))`)
+// signReleasedRevocation returns the JSON of a pending revocation of studyID, as the earlier releases store it.
+func (p *page) signReleasedRevocation(studyID int) string {
+	return evaluateScript[string](p, fmt.Sprintf(`Promise.all(['store.js', 'payload.js'].map(importModule))
+		.then(async ([{ getState }, { signRevocation }]) => JSON.stringify({ studyId: %[1]d, signed: await signRevocation(getState().identity, %[1]d) }))`, studyID))
 }
 
 func TestRevocationThatVersion1SignedWithoutSignerKeyIsSentAgain(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
 	s.page = s.openSecondBrowser()
-	s.updateRecord("record.outcomes.push({ id: " + s.signReleasedRevocation() + ".signed.payload, studyId: 1, isGrant: false, result: 'BAD_SIGNATURE' });")
+	s.updateRecord("record.outcomes.push({ id: " + s.signReleasedRevocation(1) + ".signed.payload, studyId: 1, isGrant: false, result: 'BAD_SIGNATURE' });")
 	s.reloadPage()
 	s.requireRevocation()
 	require.NotContains(t, s.getText("#status"), "refused")
@@ -200,6 +201,48 @@ func TestRevocationOfVersion2FollowsItsStudyThroughRestoreAndReload(t *testing.T
 	t.Parallel()
 	r := startDecisionRunner(t)
 	r.runSteps("grant alpha", "network offline")
-	r.updateRecord("record.pendingWrites.push(" + r.signReleasedRevocation() + ");")
+	r.updateRecord("record.pendingWrites.push(" + r.signReleasedRevocation(1) + ");")
 	r.runSteps("restart", "restore", "other_grant alpha", "other_grant beta", "learn_restore", "resend", "expect_active beta")
+}
+
+// storeRefusedRevocation stores what the page of release 116244a does when the ledger refuses a revocation that a recovery code signed.
+func (r *decisionRunner) storeRefusedRevocation(name string) {
+	r.updateRecord("const { studyId, signed } = " + r.signReleasedRevocation(r.getStoredStudyID(name)) + `;
+		record.outcomes.push({ id: signed.payload, studyId, isGrant: false, result: 'BAD_SIGNATURE' });
+		record.keyProblem = 'unknown';`)
+}
+
+func TestRefusedRevocationOfVersion1EndsNoGrantThatFollowsLaterRevocation(t *testing.T) {
+	t.Parallel()
+	rejoin := []string{"other_revoke alpha", "other_grant alpha"}
+	for name, test := range map[string]struct {
+		// The stored audit has the effects of auditedSteps, and lacks those of laterSteps.
+		auditedSteps, laterSteps     []string
+		revokedStudy, expectedActive string
+		isRefreshedByVersion2        bool
+	}{
+		"later grant":            {revokedStudy: "alpha", laterSteps: rejoin, expectedActive: "alpha beta"},
+		"later grant of one":     {revokedStudy: "all", laterSteps: rejoin, expectedActive: "alpha"},
+		"later grant in audit":   {revokedStudy: "alpha", auditedSteps: rejoin, isRefreshedByVersion2: true, expectedActive: "alpha beta"},
+		"earlier grant":          {revokedStudy: "alpha", auditedSteps: rejoin, expectedActive: "beta"},
+		"grant in unknown order": {revokedStudy: "all", laterSteps: []string{"other_grant alpha"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startDecisionRunner(t)
+			r.runSteps("other_grant alpha", "other_grant beta")
+			r.runSteps(test.auditedSteps...)
+			r.runSteps("resend", "network offline", "restart")
+			r.storeRefusedRevocation(test.revokedStudy)
+			if test.isRefreshedByVersion2 {
+				r.updateRecord("record.keyProblem = null;")
+			}
+			r.runSteps(test.laterSteps...)
+			r.runSteps("restart", "resend")
+			r.waitUntil(importModule("store.js") + ".then(({ getState }) => !getState().outcomes.some(({ unrevokedStudyIds }) => unrevokedStudyIds?.length))")
+			r.runSteps("resend", "expect_active "+test.expectedActive)
+			require.Equal(t, strings.Contains(test.expectedActive, "alpha"), strings.Contains(r.getText("#status"), "refused"))
+			r.runSteps("other_grant alpha", "other_grant beta", "restart", "resend", "expect_active alpha beta")
+		})
+	}
 }

@@ -14,9 +14,9 @@ const (
 	backupCountScript = "Object.keys(localStorage).filter((key) => key.startsWith('revocation/')).length"
 )
 
-// injectStorageFault reloads the page. IndexedDB transactions whose mode matches modePattern then fail, until endStorageFault.
-func (s participation) injectStorageFault(modePattern string) {
-	s.exchange.proxy.setStartupScript(`{
+// buildStorageFault returns a script block. IndexedDB transactions whose mode matches modePattern then fail, until endStorageFault.
+func buildStorageFault(modePattern string) string {
+	return `{
 		const startTransaction = IDBDatabase.prototype.transaction;
 		IDBDatabase.prototype.transaction = function (name, mode, options) {
 			if (!window.isStorageIntact && /` + modePattern + `/.test(mode)) throw new DOMException('injected fault', 'QuotaExceededError');
@@ -25,7 +25,12 @@ func (s participation) injectStorageFault(modePattern string) {
 		const openDatabase = IDBFactory.prototype.open;
 		window.openCount = 0;
 		IDBFactory.prototype.open = function (...parameters) { openCount++; return openDatabase.apply(this, parameters); };
-	}`)
+	}`
+}
+
+// injectStorageFault reloads the page with the script of buildStorageFault.
+func (s participation) injectStorageFault(modePattern string) {
+	s.exchange.proxy.setStartupScript(buildStorageFault(modePattern))
 	s.reloadPage()
 	s.waitForText("#status", storageWarning)
 	s.exchange.proxy.setStartupScript("")
@@ -115,7 +120,7 @@ func TestFirstViewShowsRevocationThatOnlyLocalStorageHas(t *testing.T) {
 func TestOpenTabSendsRevocationThatAnotherTabStoredOnlyInLocalStorage(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
-	s.storeInLocalStorage(s.signReleasedRevocation())
+	s.storeInLocalStorage(s.signReleasedRevocation(1))
 	s.refreshState()
 	s.requireRevocation()
 }
@@ -177,8 +182,8 @@ func TestExceededQuotaKeepsCurrentStateAndWarning(t *testing.T) {
 	s.injectStorageFault("readwrite")
 	callLedger[any](s.exchange, "patient", "revoke", "--patient", s.invited.PatientID)
 	s.refreshUntil("#study-1", "Consent revoked")
-	// An attempt to recover opens the database twice, so these span a whole one.
-	for range 4 {
+	// An attempt to recover opens the database three times, so these span a whole one.
+	for range 6 {
 		evaluateScript[int](s.page, "window.openCount = 0")
 		s.waitUntil("window.openCount > 0")
 		require.Regexp(t, "(?s)"+storageWarning+".*Consent revoked", s.getText("main"))
@@ -211,10 +216,6 @@ func TestKeyRemovalRevokesMandateThatTheStoredAuditLacks(t *testing.T) {
 func TestPatientRemovesKeyAndKeepsConsent(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
-	s.pressButtons("#remove-key")
-	s.focusWithTab("dialog [name=revoke]:checked")
-	s.pressKeys(" ")
-	s.pressButtons("#dialog-submit")
-	s.waitForText("#enrollment", "Enroll in this browser")
+	s.removeKeyAndKeepConsent()
 	require.Equal(t, "active", s.exchange.getAudit(s.invited.PatientID).Mandates[0].State)
 }

@@ -1,11 +1,13 @@
 // Serves the page from a cache, so that it loads, and resends pending writes,
-// while the portal's server is unreachable. The server prepends PREFIX and PATHS.
+// while the portal's server is unreachable. With Background Sync, it also sends the stored
+// revocations of a closed page. The server prepends PREFIX and PATHS.
 //
 // Every path begins with PREFIX, which names one release. A server of another release
 // answers 404, so each file is retried. If one still fails, the next visit repeats the installation.
 
 const MAX_ATTEMPT_COUNT = 10;
 const RETRY_DELAY_MS = 1_000;
+const WRITE_TIMEOUT_MS = 60_000;
 
 async function cacheFile(cache, path, attemptCount = 1) {
   try {
@@ -29,6 +31,38 @@ async function deleteOtherCaches() {
   }
 }
 
+function waitForRequest(request) {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+/** Reads the record of database.js, which a classic worker cannot import. It never creates the database. */
+async function readRecord() {
+  const request = indexedDB.open('fedfence');
+  request.onupgradeneeded = () => request.transaction.abort();
+  const database = await waitForRequest(request);
+  return waitForRequest(database.transaction('state').objectStore('state').get(0)).finally(() => database.close());
+}
+
+/**
+ * Sends the stored revocations in order, so that none commits after a later one. After a failure, the browser
+ * repeats the event. The record stays unchanged: the page resends each write, and gets the same receipt.
+ */
+async function sendRevocations() {
+  const pages = await self.clients.matchAll({ includeUncontrolled: true });
+  if (pages.some(({ visibilityState }) => visibilityState === 'visible')) throw new Error('sync is deferred while a visible page sends the revocations');
+  for (const { signed } of (await readRecord())?.pendingWrites.filter(({ grant }) => !grant) ?? []) {
+    const response = await fetch('/fedfence.v1.PatientService/Write', {
+      method: 'POST', body: JSON.stringify({ write: signed }), headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': WRITE_TIMEOUT_MS },
+    });
+    const { receipt, details } = await response.json();
+    if (!receipt && !details?.some(({ type }) => type === 'fedfence.v1.Rejection')) throw new Error(`Write returned status ${response.status}`);
+  }
+}
+
+self.addEventListener('sync', (event) => event.waitUntil(sendRevocations()));
 self.addEventListener('install', (event) => event.waitUntil(fillCache()));
 self.addEventListener('activate', (event) => event.waitUntil(deleteOtherCaches()));
 self.addEventListener('fetch', (event) => {

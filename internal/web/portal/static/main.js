@@ -8,7 +8,7 @@ import { resumePendingWork } from './patient.js';
 import { observePersistence } from './persistence.js';
 import { resumeRecoverySetup } from './recovery.js';
 import { isOutdated, refreshForRoute, refreshState } from './refresh.js';
-import { listPendingWrites, resumeRevocations } from './revocations.js';
+import { listPendingWrites, openAnswerChannel, resumeRevocations } from './revocations.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getOwnerId, getState, hasStorageFailed, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
@@ -118,6 +118,7 @@ async function startPortal() {
   }, closeDialog);
   ignoreDoubleTaps();
   observePersistence();
+  openAnswerChannel();
   await openStore(handleStateChange);
   registerServiceWorker();
   window.addEventListener('hashchange', () => {

@@ -12,7 +12,7 @@ const encodeText = (text) => encodeVariable(new TextEncoder().encode(text));
 export const computeHash = async (bytes) => [...new Uint8Array(await crypto.subtle.digest('SHA-256', Uint8Array.from(bytes)))];
 
 /** Returns a SignedPayload in its JSON form. */
-export async function signBytes(identity, bytes) {
+async function signBytes(identity, bytes) {
   const payload = Uint8Array.from(bytes);
   const signature = await crypto.subtle.sign({ name: 'ECDSA', hash: 'SHA-256' }, identity.privateKey, payload);
   const signerKey = identity.signerKey && encodeBase64(identity.signerKey);

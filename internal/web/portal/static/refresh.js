@@ -5,6 +5,7 @@ import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCat
 import { recordLedgerTime } from './clock.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
 import { signAuditRequest } from './payload.js';
+import { selectUnrevokedStudies } from './refused-revocations.js';
 import { beginRestore, completeRestore, isRestoredCluster } from './restore.js';
 import { createEmptyState, getState, updateState } from './store.js';
 import { parseStudy } from './study.js';
@@ -134,6 +135,7 @@ async function refreshAudit(identity, omitsContributions) {
     if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
     const earlierAudit = state.audit ?? state.beforeRestore?.audit;
     if (omitsContributions && earlierAudit) copyContributions(earlierAudit, fetched.audit);
+    selectUnrevokedStudies(state, fetched.audit);
     Object.assign(state, fetched);
     mergeStudies(state, studies);
     completeRestore(state);

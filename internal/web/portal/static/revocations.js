@@ -8,9 +8,10 @@ import { affectsStudy } from './audit.js';
 import { fetchStudyId } from './catalog.js';
 import { accessLocalStorage } from './database.js';
 import { retryUntilAnswered } from './ledger.js';
-import { ALL_STUDIES, parseHeader, signBytes, signRevocation } from './payload.js';
+import { ALL_STUDIES, parseHeader, signRevocation } from './payload.js';
 import { refreshConfig, refreshState } from './refresh.js';
-import { decodeBase64, decodeHex } from './shared/bytes.js';
+import { signRefusedRevocation } from './refused-revocations.js';
+import { decodeHex } from './shared/bytes.js';
 import { sleep } from './shared/dom.js';
 import { getState, hasStorageFailed, setIdentity, updateState } from './store.js';
 import { addOutcome, addPendingWrite, addStudyName, commitWrite, isForCurrentCluster, isPending, recordReceipt } from './writes.js';
@@ -24,6 +25,7 @@ const STORAGE_TIMEOUT_MS = 500;
 
 // revocationsByNonce has those that this tab is sending.
 const revocationsByNonce = new Map();
+let answerChannel;
 
 const getNonce = (write) => parseHeader(write.signed).nonce;
 const isSettled = (state, write) => state.settledNonces.includes(getNonce(write));
@@ -69,16 +71,25 @@ export function resumeRevocations() {
   const state = getState();
   state.pendingWrites.filter(({ grant }) => !grant).forEach(startRevocation);
   for (const [, write] of listBackups()) adoptRevocation({ ...write, removesKey: write.removesOwnKey });
-  state.outcomes.filter((outcome) => lacksSignerKey(state, outcome)).forEach(async ({ id, studyId }) => {
-    adoptRevocation({ studyId, signed: await signBytes(state.identity, decodeBase64(id)) });
+  for (const outcome of state.outcomes) {
+    if (outcome.unrevokedStudyIds?.length > 0 && state.identity && state.audit) adoptRefusedRevocation(state.identity, outcome);
+  }
+}
+
+async function adoptRefusedRevocation(identity, outcome) {
+  for (const studyId of outcome.unrevokedStudyIds) adoptRevocation({ studyId, signed: await signRefusedRevocation(identity, outcome, studyId) });
+  await updateState((state) => {
+    for (const stored of state.outcomes.filter(({ id }) => id === outcome.id)) stored.unrevokedStudyIds = [];
   });
 }
 
-/** The page of release 116244a omits signerKey, so the ledger refuses what it signs with a recovery code. Its outcome's id is the payload. */
-function lacksSignerKey(state, { id, isGrant, result }) {
-  const isNonce = /^[0-9a-f]{32}$/.test(id);
-  return !isGrant && result === 'BAD_SIGNATURE' && !isNonce && state.identity?.signerKey && isOwnWrite(state, { signed: { payload: id } });
+/** Exchanges the ledger's answers with the other tabs, because a tab whose storage has failed shares no record with them. */
+export function openAnswerChannel() {
+  answerChannel = new BroadcastChannel('revocation-answers/1');
+  answerChannel.onmessage = ({ data }) => recordAnswer(data);
 }
+
+const recordAnswer = ({ write, answer, nonces }) => updateState((state) => settleRevocation(state, write, answer, nonces), { isForAnyOwner: true });
 
 function adoptRevocation(write) {
   if (revocationsByNonce.has(getNonce(write))) return;
@@ -100,6 +111,8 @@ function startRevocation(stored) {
   const write = addStudyName(getState(), stored);
   revocationsByNonce.set(getNonce(write), write);
   sendRevocation(write);
+  // See service-worker.js. Only Chromium has Background Sync, and the patient may have disabled it.
+  navigator.serviceWorker?.ready.then(({ sync }) => sync?.register('revocations')).catch(() => {});
 }
 
 async function sendRevocation(write) {
@@ -111,7 +124,13 @@ async function sendRevocation(write) {
   };
   const answer = await commitRevocation(write, prepareAttempt);
   const nonces = [getNonce(write), ...(answer?.response && write.coveredNonces) || []];
-  if (answer) await updateState((state) => settleRevocation(state, write, answer, nonces), { isForAnyOwner: true });
+  if (answer) {
+    // A cloned Error loses its reason.
+    const message = { write, nonces, answer: { ...answer, rejection: answer.rejection && { reason: answer.rejection.reason } } };
+    // Another tab may have the key with which to sign a rejected revocation again.
+    if (answer.response || isOwnWrite(getState(), write)) answerChannel.postMessage(message);
+    await recordAnswer(message);
+  }
   for (const nonce of nonces) revocationsByNonce.delete(nonce);
   for (const [key, backup] of listBackups()) {
     if (nonces.includes(getNonce(backup))) accessLocalStorage(() => localStorage.removeItem(key));

@@ -22,7 +22,7 @@ export function createEmptyState() {
     recoveryKeys: [],
     newRecoveryCode: null,
     devices: [],
-    // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed.
+    // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed. See also refused-revocations.js.
     pendingWrites: [],
     outcomes: [],
     // settledNonces are those of the latest revocations that no tab may send again.
@@ -82,7 +82,10 @@ const readStorageId = () => accessLocalStorage(() => localStorage.getItem('stora
 export async function openStore(listener) {
   handleChange = listener;
   otherTabs = new BroadcastChannel('state');
-  otherTabs.onmessage = () => applyChanges([]);
+  otherTabs.onmessage = ({ data }) => {
+    if (data?.removedOwnerId) lastChange = lastChange.finally(() => dropRemovedKey(data.removedOwnerId));
+    applyChanges([]);
+  };
   await applyChanges([]);
 }
 
@@ -95,12 +98,34 @@ export async function openStore(listener) {
  */
 export async function updateState(mutate, { cacheKey, isForAnyOwner = false } = {}) {
   const ownerId = getOwnerId(state);
+  let removedOwnerId = '';
   const applyTo = (record) => {
-    if (isForAnyOwner || getOwnerId(record) === ownerId) mutate(record);
+    const previousOwnerId = getOwnerId(record);
+    if (isForAnyOwner || previousOwnerId === ownerId) mutate(record);
     record.ownerId = getOwnerId(record);
+    if (record.ownerId !== previousOwnerId) removedOwnerId = previousOwnerId;
   };
   await applyChanges([{ applyTo, cacheKey }]);
-  otherTabs.postMessage(null);
+  otherTabs.postMessage({ removedOwnerId });
+}
+
+/**
+ * Drops from memory a key that another tab has removed or replaced, and the unsaved changes, which could add it again.
+ * It is not itself an unsaved change, which would also remove the key of the owner's next login.
+ */
+function dropRemovedKey(ownerId) {
+  if (getOwnerId(state) !== ownerId) return;
+  setIdentity(state, null);
+  [unsavedChanges, storedOwnerId, state.ownerId] = [[], '', ''];
+}
+
+/** A tab of an earlier release, or the browser, removes a key without naming it in a broadcast. */
+async function checkStoredOwner() {
+  const ownerId = storedOwnerId;
+  const record = await updateRecord(loadRecord, []).catch(() => null);
+  if (!record || !ownerId || getOwnerId(record) === ownerId) return;
+  dropRemovedKey(ownerId);
+  handleChange();
 }
 
 function loadRecord(stored) {
@@ -162,7 +187,10 @@ async function recoverStorage() {
     const changes = unsavedChanges;
     const stored = await storeChanges(changes).catch(() => null);
     if (isRemovalPending) await deleteRemovedKey().then(handleChange);
-    if (!stored) continue;
+    if (!stored) {
+      await checkStoredOwner();
+      continue;
+    }
     unsavedChanges = unsavedChanges.filter((change) => !changes.includes(change));
     if (unsavedChanges.length === 0) [state, hasFailed] = [stored, false];
   }
