@@ -1,9 +1,18 @@
-# In Chromium, a navigation can stall while the service worker is replaced
+# With a debugger attached, a navigation in Chromium can stall while the service worker is replaced
 
-- **Status:** open
+- **Status:** not reproduced
 - **Found by:** a model that repeated an upgrade from release 116244a under WebDriver.
-- **Symptom:** a navigation about 2 s after another never committed, in 3 of 48 upgrades. The previous page still ran, and the new worker was active and served requests. A script that upgrades in this way also timed out in 2 of 24 runs with release 1f132b5.
-- **Cause:** unknown. It is probably the browser's handover between the workers, and was not tried without WebDriver.
-- **Fix:** none. An activation that does not wait for the deletion of old caches still stalled in 5 of 64 upgrades. Without `skipWaiting`, one open tab would keep every tab on the old page.
-- **Test:** none, because the stall is random. No test replaces a worker.
+- **Symptom:** a navigation never committed, in 3 of 48 upgrades. The previous page still ran, and the new worker was active.
+- **Cause:** a race in Chromium 156 that showed only while a DevTools session was attached to the service workers, as under WebDriver. The navigation begins after the new worker is installed and before it is active. A page and a worker of ten lines, without the portal's code, stall too. Each trial below navigated within 40 ms of the installation:
+
+  | Page | Browser | Stalls |
+  | --- | --- | --- |
+  | Minimal | No debugger | 0 of 1,356 |
+  | Minimal | WebDriver | 7 of 123 |
+  | Minimal | No WebDriver, only `Target.setAutoAttach` for service workers | 15 of 243 |
+  | Portal, upgraded from 116244a | No debugger | 0 of 265 |
+  | Portal, upgraded from 116244a | WebDriver | 2 of 253 |
+
+- **Fix:** none, because a patient's browser has no debugger attached.
+- **Test:** none. No test replaces a worker under WebDriver, and `openPage` does not retry.
 - **Cost:** none.

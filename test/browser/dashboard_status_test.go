@@ -125,6 +125,14 @@ func TestDashboardSaysWhyNothingIsPublished(t *testing.T) {
 	p.checkLayout("dashboard-revoked")
 }
 
+func TestDashboardSaysThatRestoreSuspendedMandates(t *testing.T) {
+	t.Parallel()
+	e := startStudyWithVersion(t)
+	e.restoreBackup(e.createBackup())
+	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	p.waitForText("#diagnostics", "restored from a backup, which suspended every mandate")
+}
+
 func TestDashboardWithholdsCountsAndDownloadsTheFileOfModelGet(t *testing.T) {
 	t.Parallel()
 	e := startExchange(t, 1)
