@@ -182,15 +182,7 @@ schedule: {round_duration: 2s}
 model: {architecture: logistic, sample_data: %q, label: risk, fields: {demographics: [age], diagnosis: [risk]}}`, writeTable("sample.csv", age+3)))
 		fleet := e.startProcess("fleet", "--study", name, "--data", writeTable("patients.csv", age), "--devices", "1", "--dropout", "0", "--wait")
 		fleet.waitForOutput("patients granted mandates")
-		var mean []string
-		e.WaitUntil("the device uploads within a round", func() bool {
-			output, err := clustertest.NewCommand(t, e.Directory, "study", "statistics", name, "--standardize").CombinedOutput()
-			if err != nil {
-				require.Contains(t, string(output), "was aborted")
-			}
-			mean = regexp.MustCompile(`age: mean +(\S+)`).FindStringSubmatch(string(output))
-			return err == nil
-		})
+		mean := regexp.MustCompile(`age: mean +(\S+)`).FindStringSubmatch(e.runQuery("statistics", name, "--standardize"))
 		modelPath := filepath.Join(directory, "model")
 		e.runCommand("model", "get", name, "-o", modelPath)
 

@@ -67,7 +67,7 @@ func (o dashboardOptions) createDashboard(ctx context.Context, reader *client.Cl
 	if o.commandLine != "" {
 		evaluate = dashboard.NewCommandEvaluator(o.commandLine)
 	} else if o.dataPath != "" {
-		if evaluate, err = dashboard.NewTableEvaluator(initialModel, o.dataPath); errors.Is(err, train.ErrNoSpec) {
+		if evaluate, err = dashboard.NewTableEvaluator(study, initialModel, o.dataPath); errors.Is(err, train.ErrNoSpec) {
 			return nil, fmt.Errorf("--evaluation-data needs a built-in model, and study %s has its own: use --evaluation-command", study.GetName())
 		} else if err != nil {
 			return nil, err

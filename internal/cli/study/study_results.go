@@ -22,13 +22,9 @@ type ResultRecord struct {
 	// Version is the one that the round published. It has the tensors of its parent, which an evaluation scores.
 	Version        uint64 `json:"version"`
 	PinnedPosition uint64 `json:"pinned_position"`
-	Standardizes   bool   `json:"standardizes"`
-	// UsesTrainingRecords marks the evaluation of a built-in model that holds no records out.
-	UsesTrainingRecords bool `json:"uses_training_records"`
 	// ContributorEstimate is nil if ContributorCount is exact.
 	ContributorEstimate *query.Estimate `json:"contributor_estimate"`
-	// OutlierCount is the number of answers that were left out for their record counts.
-	OutlierCount uint32 `json:"outlier_count"`
+	train.QueryConditions
 	query.Report
 }
 
@@ -87,25 +83,16 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 	}
 	return ResultRecord{
 		StudyID: round.GetStudyId(), Round: round.GetNumber(), Version: round.GetParentVersion() + 1, PinnedPosition: round.GetEndPosition(),
-		Standardizes: round.GetQuery().GetPersistent(), Report: *report, ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
-		UsesTrainingRecords: len(report.Metrics) > 0 && spec != nil && spec.HoldoutShare == 0, OutlierCount: round.GetCounts().GetOutliers(),
+		Report: *report, ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
+		QueryConditions: train.NewQueryConditions(round, report, spec),
 	}, nil
 }
 
 func (r ResultRecord) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Version %d: %s on %s devices, pinned at position %d.\n",
 		r.Version, query.FormatKind(r.Kind), formatContributors(r.ContributorCount, r.ContributorEstimate), r.PinnedPosition)
-	for _, note := range r.ListNotes() {
+	for _, note := range r.ListResultNotes(&r.Report) {
 		fmt.Fprintln(writer, note)
-	}
-	if r.OutlierCount > 0 {
-		fmt.Fprintf(writer, "Devices left out for reporting far more records than the others: %d. --max-records includes them with a limited weight.\n", r.OutlierCount)
-	}
-	if r.Standardizes {
-		fmt.Fprintln(writer, "Devices standardize the numeric columns with these figures.")
-	}
-	if r.UsesTrainingRecords {
-		fmt.Fprintln(writer, "These are the training records, because the model has no holdout, so the figures are optimistic.")
 	}
 	fmt.Fprintln(writer)
 	for _, estimate := range r.ListEstimates() {

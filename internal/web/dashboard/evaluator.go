@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
@@ -26,13 +28,17 @@ const (
 // Evaluator returns the named metrics of a safetensors file.
 type Evaluator func(ctx context.Context, model []byte) (map[string]float64, error)
 
-// NewTableEvaluator scores versions of a built-in model on a CSV file.
-func NewTableEvaluator(initialModel *tensor.Model, path string) (Evaluator, error) {
+// NewTableEvaluator scores versions of a built-in model on the rows of a CSV file that meet the study's current criteria.
+func NewTableEvaluator(study *fedfencev1.Study, initialModel *tensor.Model, path string) (Evaluator, error) {
 	spec, err := train.ParseSpec(initialModel)
 	if err != nil {
 		return nil, err
 	}
-	table, err := spec.LoadFile(path)
+	terms, err := client.ParseStudyTerms(study)
+	if err != nil {
+		return nil, err
+	}
+	table, err := spec.LoadFile(path, terms.Criteria...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,19 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // queryIndex holds the versions that have statistics or an evaluation. It is safe for concurrent use.
@@ -49,7 +54,7 @@ func (d *Dashboard) serveResult(ctx context.Context, writer http.ResponseWriter,
 	if !ok {
 		return nil
 	}
-	report, err := d.reader.GetReport(ctx, d.studyID, version)
+	report, notes, err := d.fetchResult(ctx, version)
 	if err != nil {
 		return err
 	}
@@ -57,6 +62,43 @@ func (d *Dashboard) serveResult(ctx context.Context, writer http.ResponseWriter,
 	for _, estimate := range report.ListEstimates() {
 		rows = append(rows, [2]string{estimate.Name, estimate.String()})
 	}
-	web.WriteJSON(writer, http.StatusOK, map[string]any{"contributorCount": report.ContributorCount, "notes": report.ListNotes(), "rows": rows})
+	web.WriteJSON(writer, http.StatusOK, map[string]any{"contributorCount": report.ContributorCount, "notes": notes, "rows": rows})
 	return nil
+}
+
+// fetchResult returns the report in a version, and the notes that "fedfence study results" prints with it.
+func (d *Dashboard) fetchResult(ctx context.Context, version uint64) (*query.Report, []string, error) {
+	response, err := d.reader.GetModel(ctx, d.studyID, version)
+	if err != nil {
+		return nil, nil, err
+	}
+	report, reportErr := query.ParseReport(response.GetModel())
+	metadata, err := tensor.ReadMetadata(response.GetModel())
+	if err = cmp.Or(reportErr, err); err != nil {
+		return nil, nil, err
+	}
+	spec, err := train.DecodeSpec(metadata)
+	if err != nil && !errors.Is(err, train.ErrNoSpec) {
+		return nil, nil, err
+	}
+	round, err := d.fetchPublishingRound(ctx, version)
+	if err != nil {
+		return nil, nil, err
+	}
+	return report, train.NewQueryConditions(round, report, spec).ListResultNotes(report), nil
+}
+
+func (d *Dashboard) fetchPublishingRound(ctx context.Context, versionNumber uint64) (*fedfencev1.Round, error) {
+	version, err := d.reader.GetVersion(ctx, d.studyID, versionNumber)
+	if err != nil {
+		return nil, err
+	}
+	rounds, err := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: version.GetRound(), Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	if len(rounds) == 0 {
+		return nil, fmt.Errorf("ledger does not list round %d, which published version %d", version.GetRound(), versionNumber)
+	}
+	return rounds[0], nil
 }
