@@ -6,4 +6,4 @@
 - **Cause:** the fix of [faulty-count-dominates-query](faulty-count-dominates-query.md) subtracted each outlier from the total before it tested the next count.
 - **Fix:** each count is compared with the whole total, as documented.
 - **Test:** `TestAnswerWithADominantRecordCountIsAnOutlier`, which fails without the fix.
-- **Cost:** of two faulty devices, one with a far higher count hides the other. The test no longer requires both to be found.
+- **Cost:** it caused [faulty-count-masks-another](faulty-count-masks-another.md).

@@ -72,12 +72,32 @@ func findOutliers(changes []*fedfencev1.StatisticChange, maxShare float64) *roar
 // maxShare of the total. An answer cannot be capped like a weight, because a result must equal that of whole records.
 func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float64) *roaring.Bitmap {
 	counts, outliers := slices.Sorted(maps.Values(countsByMandate)), roaring.New()
-	var total float64
-	for _, count := range counts {
+	if len(counts) == 0 {
+		return outliers
+	}
+	maxTypicalCount := maxMagnitudeRatio * counts[len(counts)/2]
+	var total, typicalTotal float64
+	prefixTotals := make([]float64, len(counts))
+	for i, count := range counts {
 		total += float64(count)
+		if prefixTotals[i] = total; count <= maxTypicalCount {
+			typicalTotal = total
+		}
+	}
+	minOutlierCount := float32(math.Inf(1))
+	for i, count := range slices.Backward(counts) {
+		// A count far above the sum of all typical ones is compared with the total without the higher outliers, which would mask it.
+		comparedTotal := total
+		if float64(count) > maxMagnitudeRatio*typicalTotal {
+			comparedTotal = prefixTotals[i]
+		}
+		if count <= maxTypicalCount || float64(count) <= maxShare*comparedTotal {
+			break
+		}
+		minOutlierCount = count
 	}
 	for mandate, count := range countsByMandate {
-		if count > maxMagnitudeRatio*counts[len(counts)/2] && float64(count) > maxShare*total {
+		if count >= minOutlierCount {
 			outliers.Add(mandate)
 		}
 	}

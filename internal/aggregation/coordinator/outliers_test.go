@@ -55,13 +55,16 @@ func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
 		maxShare     float64
 		expected     []uint32
 	}{
-		"dominant":        {[]float32{1e6}, 9, 0.1, []uint32{0}},
-		"two dominant":    {[]float32{2e6, 1e6}, 9, 0.1, []uint32{0, 1}},
-		"beside dominant": {[]float32{20_000, 700, 700}, 5, 0.1, []uint32{0}},
-		"within ratio":    {[]float32{640}, 9, 0.1, nil},
-		"small share":     {[]float32{1000}, 999, 0.1, nil},
-		"no majority":     {[]float32{1e6}, 1, 0.1, nil},
-		"turned off":      {[]float32{1e6}, 9, 1, nil},
+		"dominant":         {[]float32{1e6}, 9, 0.1, []uint32{0}},
+		"two dominant":     {[]float32{2e6, 1e6}, 9, 0.1, []uint32{0, 1}},
+		"unequal dominant": {[]float32{1e9, 1e6}, 9, 0.1, []uint32{0, 1}},
+		"several hidden":   {[]float32{1e12, 1e9, 1e6, 1e6}, 9, 0.1, []uint32{0, 1, 2, 3}},
+		"many large":       {append([]float32{1e9}, slices.Repeat([]float32{1e5}, 20)...), 99, 0.1, []uint32{0}},
+		"beside dominant":  {[]float32{20_000, 700, 700}, 5, 0.1, []uint32{0}},
+		"within ratio":     {[]float32{640}, 9, 0.1, nil},
+		"small share":      {[]float32{1000}, 999, 0.1, nil},
+		"no majority":      {[]float32{1e6}, 1, 0.1, nil},
+		"turned off":       {[]float32{1e6}, 9, 1, nil},
 	} {
 		c := newCollection(nil, &fedfencev1.Study{Config: &fedfencev1.RoundConfig{MaxWeightShare: test.maxShare}}, view.Presence{})
 		for mandate, count := range slices.Concat(test.counts, slices.Repeat([]float32{10}, test.typicalCount)) {
