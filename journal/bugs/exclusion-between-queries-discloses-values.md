@@ -1,9 +1,13 @@
-# With `privacy: none`, two queries around an exclusion disclose a patient's values
+# With `privacy: none`, two queries whose contributors differ by one patient disclose that patient's values
 
 - **Status:** open
 - **Found by:** a review by a model.
-- **Symptom:** The sums of 24 and 23 patients differed by 19.411, the excluded patient's value.
+- **Symptom:** The sums before and after one patient's grant differed by 47.123, that patient's value. An exclusion gives the same pair, but now needs the reviewer. A researcher cannot remove a chosen patient alone, but one who recruits patients knows when each signs.
 - **Cause:** Both results are exact, as promised for such a study, and a query needs no review.
-- **Fix:** None was built. Reviewing exclusions would not help, because any absent device or revocation gives the same pair. Noise would break the promise of exact results. Only refusing a second query of overlapping patients would close it, and training rounds would still disclose updates. Patients sign this risk.
-- **Test:** Reproduced with processes: `study statistics`, `study exclude`, `study statistics`. Without the exclusion the sums are equal. `test/knownbugs/exclusion_between_queries_discloses_values.py` shows it.
-- **Cost:** None.
+- **Fix:** None keeps the promises. If a result equals the pooled records of its contributors, the results of the sets A and A ∪ {p} differ by the records of p. So the second must be inexact, leave out p, or be refused:
+  - Noise is the private study, which is the default.
+  - Leaving out p until 20 patients have joined does not help when p revokes or is absent, because p must then be left out.
+  - Refusing a set within 20 patients of an earlier one refuses an ordinary second query after any dropout. The sets A, B and A ∪ B ∪ {p} still pass.
+  - A training round, a rollback and another round disclose p's update in the same way.
+- **Test:** `test/knownbugs/exclusion_between_queries_discloses_values.py` shows it without the reviewer's help. Without the grant the sums are equal.
+- **Cost:** None. Patients sign this risk, and a reviewer approves the study.

@@ -1,10 +1,11 @@
-"""With `privacy: none`, two queries around an exclusion must not give one patient's value."""
+"""With `privacy: none`, a researcher's queries before and after a grant must not give that patient's value."""
 
 import json
 
-from round_harness import IS_CONTROL, run_case, wait_until
+from round_harness import FEDFENCE, IS_CONTROL, run_case, wait_until
 
 VALUES = [round(10 + 3.137 * index, 3) for index in range(24)]
+RECRUIT_VALUE = 47.123
 STUDY_FILE = """name: dose
 title: Test study
 paused: true
@@ -32,10 +33,13 @@ def check_behavior(cluster):
     wait_until(lambda: "granted mandates" in cluster.read_log("fleet-dose"), 60, "grants")
     first_count, first_sum = query_sum(cluster)
     if not IS_CONTROL:
-        cluster.run_command("study", "exclude", "dose", 3, "--reason", "Test.", "--yes")
+        cluster.write_file("recruit.csv", f"dose,response\n{RECRUIT_VALUE},1\n")
+        arguments = ["--study", "dose", "--devices", 1, "--wait", "--data", "recruit.csv", "--seed", 2]
+        cluster.start_process("recruit", [FEDFENCE, "fleet", "--cluster", cluster.cluster_directory, *arguments])
+        wait_until(lambda: "granted mandates" in cluster.read_log("recruit"), 60, "the recruit's grant")
     second_count, second_sum = query_sum(cluster)
-    difference = first_sum - second_sum
-    is_disclosed = first_count == second_count + 1 and any(abs(difference - value) < 0.001 for value in VALUES)
+    difference = second_sum - first_sum
+    is_disclosed = second_count == first_count + 1 and abs(difference - RECRUIT_VALUE) < 0.001
     return not is_disclosed, f"the sums of {first_count} and {second_count} patients differ by {difference:.4f}"
 
 
