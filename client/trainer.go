@@ -161,8 +161,8 @@ func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F]
 			return nil, fmt.Errorf("train: %w", err)
 		case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
 			return nil, ErrNoExamples
-		case update.Parameters == nil && len(update.Delta) != int(selection.ParameterCount):
-			return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
+		case update.Parameters == nil && len(update.Delta) != len(model.Parameters):
+			return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), len(model.Parameters))
 		}
 		return selection.EncodeUpdate(model, update)
 	}

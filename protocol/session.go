@@ -28,7 +28,8 @@ type Encodings uint8
 const (
 	// EncodingCompactUpdates is the compact payload of a private study, with 8 bits per value.
 	EncodingCompactUpdates Encodings = 1 << iota
-	// EncodingRoundedModels is a private study's model with I8 or F16 in place of F32, at any size.
+	// EncodingRoundedModels is a private study's model with I8 or F16 in place of F32, at any size,
+	// and any study's model with narrow constants. See tensor.HasNarrowConstants.
 	EncodingRoundedModels
 	// EncodingBLAKE3 is Upload.UsesBLAKE3.
 	EncodingBLAKE3

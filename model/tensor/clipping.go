@@ -26,6 +26,7 @@ func (m *Model) EncodeUpdateWithIndicator(delta []float32, clipNorm float64) ([]
 	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, err
 	}
+	delta = m.selectCoordinates(delta)
 	values, indicator := m.selectWeights(delta), -indicatorNormShare*clipNorm
 	if isClipped := m.clipPrivateUpdate(values, delta, clipNorm*math.Sqrt(1-indicatorNormShare*indicatorNormShare)); isClipped {
 		indicator = -indicator

@@ -31,10 +31,11 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 	if err != nil {
 		return nil, err
 	}
-	if count := content.countValues(); count > maxValueCount {
-		return nil, fmt.Errorf("model has %d parameters, above the limit of %d, which counts the values of constant tensors too", count, maxValueCount)
-	}
 	if err := errors.Join(content.completeKinds(), content.validateDownloadMetadata()); err != nil {
+		return nil, err
+	}
+	_, count := content.listSegments()
+	if err := checkCoordinateCount(count); err != nil {
 		return nil, err
 	}
 	isChanged := state != nil || config.GetFedAdam() != nil || content.metadata[KindsMetadataKey] != ""
@@ -50,14 +51,13 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 			return nil, fmt.Errorf("model has %d bytes with 16-bit floats as F32 and with any state of %s, above the limit of %d", len(file), FedAdamName, MaxModelSize)
 		}
 	}
-	model, err := ParseModel(file)
+	model, err := ParseLayout(file)
 	if err != nil {
 		return nil, err
 	}
-	count, statisticCount := len(model.Parameters), model.countValues(kind.isStatistic)
+	statisticCount := model.countValues(kind.isStatistic)
 	if limit := (maxValueCount - count) / digitCount; statisticCount > limit {
-		return nil, fmt.Errorf("model has %d values in statistics and counters, above the limit of %d for its size: declare the tensors that training does not change as %q in the metadata %s",
-			statisticCount, limit, kindConstant, KindsMetadataKey)
+		return nil, fmt.Errorf("model has %d values in statistics and counters, above the limit of %d for its size: %s", statisticCount, limit, constantsAdvice)
 	}
 	complete := new(fedfencev1.RoundConfig)
 	proto.Merge(complete, config)

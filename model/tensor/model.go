@@ -7,15 +7,16 @@
 package tensor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/nlpodyssey/safetensors"
 )
 
-// maxValueCount bounds the parameters of a model, and the int16 values of an update.
+// maxValueCount bounds the coordinates of a model, and the int16 values of an update.
 const maxValueCount = MaxModelSize / float32Size
+
+const constantsAdvice = `declare the tensors that training does not change as "constant" in the metadata ` + KindsMetadataKey
 
 // Tensor names a run of consecutive parameters.
 type Tensor struct {
@@ -43,6 +44,8 @@ type Model struct {
 	Metadata   map[string]string
 
 	segments []segment
+	// coordinateCount is the study's parameter count. It is below len(Parameters) only with narrow constants.
+	coordinateCount int
 	// optimizerState is empty, or the first moments of FedAdam followed by the second moments.
 	optimizerState []float32
 	// header is every byte before the data section. All versions of a study share it.
@@ -50,7 +53,7 @@ type Model struct {
 	fileSize int
 }
 
-// segment is the part [start, end) of the parameter vector that one tensor holds.
+// segment is the part [start, end) of an update's coordinates that one tensor holds.
 type segment struct {
 	storedTensor
 	kind       kind
@@ -58,7 +61,12 @@ type segment struct {
 }
 
 // ParseModel parses a safetensors file whose values are finite in float32. The result aliases file.
-func ParseModel(file []byte) (*Model, error) {
+func ParseModel(file []byte) (*Model, error) { return parseModel(file, true) }
+
+// ParseLayout is ParseModel for servers. It omits Parameters, which can take 4 times the memory of file.
+func ParseLayout(file []byte) (*Model, error) { return parseModel(file, false) }
+
+func parseModel(file []byte, includesParameters bool) (*Model, error) {
 	content, header, err := splitFile(file)
 	if err != nil {
 		return nil, err
@@ -67,24 +75,22 @@ func ParseModel(file []byte) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	kinds, err := content.parseKinds()
-	if err != nil {
+	if _, err := content.parseKinds(); err != nil {
 		return nil, err
 	}
-	count := content.countValues()
-	if count == 0 {
-		return nil, errors.New("model has no parameters")
-	} else if count > maxValueCount {
-		return nil, fmt.Errorf("model has %d parameters, above the limit of %d", count, maxValueCount)
+	segments, count := content.listSegments()
+	if err := checkCoordinateCount(count); err != nil {
+		return nil, err
 	}
-	model := &Model{Parameters: make([]float32, 0, count), Metadata: content.metadata, header: header, fileSize: len(file)}
+	model := &Model{Metadata: content.metadata, segments: segments, coordinateCount: count, header: header, fileSize: len(file)}
+	if includesParameters {
+		model.Parameters = make([]float32, 0, content.countValues())
+	}
 	for _, tensor := range content.tensors {
-		start := len(model.Parameters)
 		if model.Parameters, err = tensor.appendValues(model.Parameters); err != nil {
 			return nil, err
 		}
 		model.Tensors = append(model.Tensors, tensor.Tensor)
-		model.segments = append(model.segments, segment{tensor, cmp.Or(kinds[tensor.Name], listValidKinds(tensor.dataType)[0]), start, len(model.Parameters)})
 	}
 	if state != nil {
 		if model.optimizerState, err = state.appendValues(make([]float32, 0, momentCount*count)); err != nil {
@@ -94,6 +100,15 @@ func ParseModel(file []byte) (*Model, error) {
 	return model, nil
 }
 
+func checkCoordinateCount(count int) error {
+	if count == 0 {
+		return errors.New("model has no parameters")
+	} else if count > maxValueCount {
+		return fmt.Errorf("model has %d parameters, above the limit of %d: %s", count, maxValueCount, constantsAdvice)
+	}
+	return nil
+}
+
 func (f modelFile) countValues() (count int) {
 	for _, tensor := range f.tensors {
 		count += tensor.CountValues()
@@ -101,13 +116,16 @@ func (f modelFile) countValues() (count int) {
 	return count
 }
 
+// appendValues only validates the tensor if values is nil.
 func (t *storedTensor) appendValues(values []float32) ([]float32, error) {
 	for i := range t.CountValues() {
 		value := t.readValue(i)
 		if !isFinite(float32(value)) {
 			return nil, fmt.Errorf("model has the value %v in tensor %q at index %d, expected a finite value within the range of float32", value, t.Name, i)
 		}
-		values = append(values, float32(value))
+		if values != nil {
+			values = append(values, float32(value))
+		}
 	}
 	return values, nil
 }

@@ -21,7 +21,7 @@ func (f *modelFile) cutOptimizerState() (state *storedTensor, err error) {
 		return nil, nil
 	}
 	state = &f.tensors[index]
-	count := f.countValues() - state.CountValues()
+	_, count := modelFile{slices.Concat(f.tensors[:index], f.tensors[index+1:]), f.metadata}.listSegments()
 	if index != len(f.tensors)-1 || state.dataType != safetensors.F32 || !slices.Equal(state.Shape, []uint64{momentCount, uint64(count)}) {
 		return nil, fmt.Errorf("model tensor %q is reserved, and valid only as the last tensor, of type F32 and shape [%d %d]: remove it", OptimizerStateTensor, momentCount, count)
 	}
@@ -30,7 +30,7 @@ func (f *modelFile) cutOptimizerState() (state *storedTensor, err error) {
 }
 
 func (f *modelFile) appendZeroOptimizerState() {
-	count := f.countValues()
+	_, count := f.listSegments()
 	state := Tensor{OptimizerStateTensor, []uint64{momentCount, uint64(count)}}
 	f.tensors = append(f.tensors, storedTensor{state, safetensors.F32, make([]byte, float32Size*momentCount*count)})
 }

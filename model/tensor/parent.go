@@ -11,7 +11,7 @@ type Parent struct {
 // ParseParent parses a version's file. The result may alias it.
 func ParseParent(file []byte) (*Parent, error) {
 	file = RemoveQueryResult(file)
-	model, err := ParseModel(file)
+	model, err := ParseLayout(file)
 	return &Parent{file, model}, err
 }
 

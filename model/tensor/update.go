@@ -29,10 +29,12 @@ func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent
 // SubtractParameters returns trained minus m's parameters, even if a trainer has modified m.Parameters. trained must have their length.
 func (m *Model) SubtractParameters(trained []float32) []float32 {
 	delta := slices.Clone(trained)
+	remaining := delta
 	for _, s := range m.segments {
-		for i := s.start; i < s.end; i++ {
-			delta[i] -= float32(s.readValue(i - s.start))
+		for i := range s.CountValues() {
+			remaining[i] -= float32(s.readValue(i))
 		}
+		remaining = remaining[s.CountValues():]
 	}
 	return delta
 }
@@ -43,6 +45,7 @@ func (m *Model) EncodeTrainedUpdate(trained, delta []float32, clipNorm float64, 
 	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, 0, err
 	}
+	trained, delta = m.selectCoordinates(trained), m.selectCoordinates(delta)
 	clipped, digits := delta, []byte(nil)
 	if slices.ContainsFunc(m.segments, func(s segment) bool { return s.kind != kindWeight }) {
 		clipped = m.selectWeights(delta)

@@ -14,7 +14,7 @@ import (
 // the same, bit for bit, on every platform: each product has an explicit conversion, which
 // forbids a fused multiply-add.
 func (m *Model) ComputeNextVersion(sum Sum, totalWeight uint64, config *fedfencev1.RoundConfig) ([]byte, error) {
-	return m.ApplyAggregate(sum, totalWeight, NewUpdateFormat(config, len(m.Parameters), 0), config.GetFedAdam())
+	return m.ApplyAggregate(sum, totalWeight, NewUpdateFormat(config, m.coordinateCount, 0), config.GetFedAdam())
 }
 
 // ApplyAggregate is ComputeNextVersion for a round of any format. A nil adam selects FedAvg.
@@ -26,8 +26,8 @@ func (m *Model) ApplyAggregate(sum Sum, totalWeight uint64, format UpdateFormat,
 		format.ParameterCount, sum = format.ParameterCount-1, sum[:len(sum)-1]
 	}
 	switch statisticCount := m.countValues(kind.isStatistic); {
-	case format.ParameterCount != len(m.Parameters) || (format.Charge == 0 && format.StatisticCount != statisticCount):
-		return nil, fmt.Errorf("model has %d parameters and %d statistics, expected %d and %d", len(m.Parameters), statisticCount, format.ParameterCount, format.StatisticCount)
+	case format.ParameterCount != m.coordinateCount || (format.Charge == 0 && format.StatisticCount != statisticCount):
+		return nil, fmt.Errorf("model has %d parameters and %d statistics, expected %d and %d", m.coordinateCount, statisticCount, format.ParameterCount, format.StatisticCount)
 	case len(sum) != format.countValues():
 		return nil, fmt.Errorf("sum has %d values, expected %d", len(sum), format.countValues())
 	case totalWeight == 0 || totalWeight > maxSumWeight>>format.MaxScaleExponent:

@@ -39,7 +39,7 @@ func (a *Aggregator) loadStatisticScales(r *round) ([]float64, error) {
 	r.taskMutex.Lock()
 	defer r.taskMutex.Unlock()
 	if r.statisticScales == nil {
-		model, err := tensor.ParseModel(file)
+		model, err := tensor.ParseLayout(file)
 		if err != nil {
 			return nil, err
 		}

@@ -8,10 +8,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// upgradeRequiredKind is a query kind that no device knows. A device skips such a round before it spends any
+// privacy budget, and reports the kind. It would upload zeros for a model that it cannot parse.
+const upgradeRequiredKind = "model_needs_newer_device_library/1"
+
 // loadTask returns the round's encoded task, and fetches the model on first use.
 func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.Encodings) ([]byte, error) {
 	cached := &r.task
-	if encodings&protocol.EncodingRoundedModels != 0 && r.format.Charge > 0 {
+	if encodings&protocol.EncodingRoundedModels != 0 {
 		cached = &r.roundedTask
 	}
 	if task := cached.Load(); task != nil {
@@ -43,6 +47,9 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.
 			if task.Model, err = tensor.MarkPersistentQuery(task.Model); err != nil {
 				return nil, err
 			}
+		}
+		if cached != &r.roundedTask && tensor.HasNarrowConstants(model) {
+			task.QueryKind, task.QueryDefinition, task.Model = upgradeRequiredKind, []byte("{}"), nil
 		}
 		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
 		cached.Store(new(task.Append(nil)))

@@ -7,6 +7,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -26,6 +27,10 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 	}
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
+	}
+	if version := s.ledger.GetState().ClusterVersion; version < statemachine.QuotaClusterVersion && tensor.HasNarrowConstants(file) {
+		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION,
+			"initial_model has more than 2^24 values, which needs cluster version %d, but the ledger is at %d", statemachine.QuotaClusterVersion, version)
 	}
 	// After any other outcome of the check, the ledger returns the record of the original request, or refuses.
 	if s.ledger.CheckCommand(command).GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {

@@ -17,7 +17,7 @@ from fedfence.query import Evaluation
 from fedfence.session import Selection
 from fedfence.standardization import parse_standardization
 from fedfence.tensor_order import find_tensor_order
-from fedfence.update import compute_delta, encode_delta, encode_digits, quantize_delta
+from fedfence.update import build_narrow_placeholders, compute_delta, encode_delta, encode_digits, quantize_delta
 
 Scalar = bool | bytes | float | int | str
 
@@ -82,7 +82,9 @@ class ClientCall:
 
     def train_update(self) -> Update:
         assignment, names = self.assignment, self.tensor_names
-        if (count := sum(tensor.size for tensor in self.model.tensors.values())) != assignment.parameter_count:
+        placeholders = build_narrow_placeholders(self.model)
+        parent = Model(self.model.tensors | placeholders, self.model.metadata)
+        if (count := sum(tensor.size for tensor in parent.tensors.values())) != assignment.parameter_count:
             raise InvalidDataError(f"model has {count} parameters, expected {assignment.parameter_count}")
         trained, example_count, metrics = self._call_method("fit")
         if example_count <= 0:
@@ -91,8 +93,8 @@ class ClientCall:
             if len(trained) != len(names):
                 raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(names)}")
             trained = dict(zip(names, trained, strict=True))
-        delta = compute_delta(self.model.tensors, trained)
-        payload, scale_exponent, norm_ratio = encode_delta(self.model, delta, assignment)
+        delta = compute_delta(parent.tensors, {**trained, **placeholders})
+        payload, scale_exponent, norm_ratio = encode_delta(parent, delta, assignment)
         weight = max(1, min(int(example_count), assignment.max_weight))
         return Update(payload, scale_exponent, weight, norm_ratio, metrics)
 

@@ -14,6 +14,7 @@ from fedfence.model import Model, Tensors, convert_tensor
 _Vector = NDArray[np.float64]
 
 _MAX_QUANTIZED = 32767
+_MAX_COORDINATE_COUNT = 2**24
 # Temporary arrays of this length stay in the CPU cache, and cause no page faults.
 _CHUNK_LENGTH = 8192
 # Without privacy, the change of a statistic is a fixed-point number of signed digits.
@@ -21,6 +22,22 @@ _DIGIT_COUNT, _DIGIT_BASE, _FIRST_DIGIT_UNIT = 6, 2**15, 2**30
 _MIN_PRIVATE_VARIANCE = 2.0**-20
 # The magnitude of the clipping indicator, in clip norms.
 _INDICATOR_NORM_SHARE = 0.25
+
+
+def build_narrow_placeholders(model: Model) -> Tensors:
+    """Return a vector of zeros for each narrow constant, which has one coordinate for each 4 bytes."""
+    if sum(tensor.size for tensor in model.tensors.values()) <= _MAX_COORDINATE_COUNT:
+        return {}
+    kinds = _parse_kinds(model)
+    return {
+        name: np.zeros(math.ceil(tensor.nbytes / 4), np.float32)
+        for name, tensor in model.tensors.items()
+        if kinds.get(name) == "constant" and tensor.itemsize < 4
+    }
+
+
+def _parse_kinds(model: Model) -> dict[str, str]:
+    return dict(json.loads(model.metadata.get("fedfence.kinds", "{}")))
 
 
 def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
@@ -71,7 +88,7 @@ def separate_statistics(
 
     That is the norm of their change, divided by their share of `clip_norm`. The vector overwrites `delta`.
     """
-    kinds = json.loads(model.metadata.get("fedfence.kinds", "{}"))
+    kinds = _parse_kinds(model)
     is_statistic, units, offset = np.zeros(delta.size, bool), [], 0
     for name, tensor in model.tensors.items():
         kind, span = kinds.get(name, "weight"), slice(offset, offset := offset + tensor.size)
