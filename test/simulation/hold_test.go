@@ -42,3 +42,19 @@ func TestRenewedHoldDelaysNoRevocationBeyondOneSecond(t *testing.T) {
 		require.Less(t, a.at-startTime-time.Duration(index)*revocationInterval, time.Second+commitTime)
 	}
 }
+
+func TestCoordinatorWhoseRetriesOutlastTheHoldGivesUpTheStudy(t *testing.T) {
+	e := newRunningExchange(t, options{patientCount: 12})
+	coordinatorName, _ := e.getCoordinatorAndPeer()
+	number, revokers := e.waitForUploads(), e.patients
+	e.onStep = func(p *process, _ uint32, s step) time.Duration {
+		if p.name != coordinatorName || s != stepStageModel || len(revokers) == 0 {
+			return 0
+		}
+		revokers[0].revokeMandate(1)
+		revokers = revokers[1:]
+		return 2 * time.Second
+	}
+	requirePublished(t, e.waitForRoundEnd(number))
+	require.NotEqual(t, coordinatorName, e.getStudy(1).GetCoordinator())
+}

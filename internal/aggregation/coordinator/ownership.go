@@ -132,11 +132,16 @@ func getDeclineTime(study *fedfencev1.Study, delay time.Duration) time.Duration 
 func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time) {
 	if d.localFailureTime.IsZero() {
 		d.localFailureTime = startTime
-	} else if now := d.config.Environment.ReadClock(); now.Sub(d.localFailureTime) >= stepFailureTimeout {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.declineEndTimes[d.studyID] = now.Add(getDeclineTime(study, 0))
+	} else if d.config.Environment.ReadClock().Sub(d.localFailureTime) >= stepFailureTimeout {
+		d.declineStudy(study)
 	}
+}
+
+func (d *Driver) declineStudy(study *fedfencev1.Study) {
+	now := d.config.Environment.ReadClock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.declineEndTimes[d.studyID] = now.Add(getDeclineTime(study, 0))
 }
 
 // NewPresence returns the coordinator's part of the aggregator's next heartbeat.

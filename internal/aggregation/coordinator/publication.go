@@ -25,6 +25,9 @@ const (
 	publicationReserveMs = 5_000
 	// maxAttemptCount bounds the Publish entries of one step. The next step collects and stages whole sums again.
 	maxAttemptCount = 32
+	// A coordinator whose attempts are rejected despite their holds declines the study after minRejectionTimeout.
+	// A successor must repeat the first attempt, so it also waits for rejectionTimeoutFactor times that attempt's duration.
+	minRejectionTimeout, rejectionTimeoutFactor = 8 * time.Second, 4
 	// minAttemptCount attempts are made even past the publication deadline.
 	minAttemptCount = 8
 	minHoldTimeout  = 50 * time.Millisecond
@@ -98,6 +101,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 }
 
 func (p *publication) repeatAttempts(ctx context.Context) error {
+	var declineTime time.Time
 	for {
 		startedAt := p.config.Environment.ReadClock()
 		manifest, err := p.attemptPublish(ctx)
@@ -111,6 +115,12 @@ func (p *publication) repeatAttempts(ctx context.Context) error {
 		}
 		if err := p.addUncoveredMandates(rejection.GetUncovered()); err != nil {
 			return err
+		}
+		if p.attemptCount == 1 {
+			declineTime = startedAt.Add(max(minRejectionTimeout, rejectionTimeoutFactor*attemptTime))
+		} else if p.attemptCount > 2 && !startedAt.Add(attemptTime).Before(declineTime) {
+			// The attempts continue, so the round can still be published if no other aggregator takes the study.
+			p.declineStudy(p.study)
 		}
 		if err := p.requestHold(ctx, manifest, attemptTime); err != nil {
 			return err

@@ -95,3 +95,32 @@ func TestCollectionWaitsWhileAPeerSubtractsUpdates(t *testing.T) {
 		})
 	}
 }
+
+// syncingReplica answers StageModel after syncTime, and a keepalive after keepaliveTime.
+type syncingReplica struct{ syncTime, keepaliveTime time.Duration }
+
+func (r syncingReplica) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay := r.syncTime
+	if request.Method == http.MethodOptions {
+		delay = r.keepaliveTime
+	}
+	if err := timeutil.Sleep(request.Context(), delay); err != nil {
+		return nil, err
+	}
+	return slowPeer{response: &fedfencev1.StageModelResponse{Holder: new(fedfencev1.ModelHolder)}}.RoundTrip(request)
+}
+
+func TestStagingWaitsForASlowDiskButNotForASilentReplica(t *testing.T) {
+	s := newServer(nodetest.NewCluster(t, 1, 1).Aggregators[0], nil, new(stateFiles))
+	for replica, maxDuration := range map[syncingReplica]time.Duration{
+		{6 * time.Second, 0}: 6 * time.Second, {time.Hour, 0}: 10 * time.Second, {time.Hour, time.Hour}: 2 * time.Second,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s.ledger.httpClient.Transport = replica
+			startTime := time.Now()
+			_, err := s.ledger.stageModel(t.Context(), []*fedfencev1.Member{{Address: "replica", Voter: true}}, new(fedfencev1.StageModelRequest))
+			require.Equal(t, replica.syncTime == time.Hour, err != nil, "%+v: %v", replica, err)
+			require.LessOrEqual(t, time.Since(startTime), maxDuration)
+		})
+	}
+}

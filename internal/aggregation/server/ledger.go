@@ -15,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -228,9 +229,7 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 			continue
 		}
 		go func() {
-			ctx, cancel := node.WithProgressTimeout(ctx, timeout)
-			defer cancel()
-			response, err := l.getReplica(voter.GetAddress()).rounds.StageModel(ctx, request)
+			response, err := l.stageAtReplica(ctx, voter.GetAddress(), request, timeout)
 			outcomes <- outcome{response.GetHolder(), err}
 		}()
 	}
@@ -247,6 +246,24 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 		}
 	}
 	return holders, nil
+}
+
+// stageAtReplica also counts the replica's answers to keepalives as progress, because no byte moves during its fsyncs.
+func (l *ledgerLink) stageAtReplica(
+	ctx context.Context, address string, request *fedfencev1.StageModelRequest, timeout time.Duration,
+) (*fedfencev1.StageModelResponse, error) {
+	// maxSyncTime lets two stagings fail, and a successor publish, within the shortest publication window.
+	const keepaliveInterval, maxSyncTime = 500 * time.Millisecond, 8 * time.Second
+	stageContext, stop := node.WithProgressTimeout(ctx, timeout)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, maxSyncTime)
+	defer cancel()
+	go func() {
+		for timeutil.Sleep(ctx, keepaliveInterval) == nil && sendKeepalive(ctx, l.httpClient, address) == nil {
+			node.RecordProgress(stageContext)
+		}
+	}()
+	return l.getReplica(address).rounds.StageModel(stageContext, request)
 }
 
 // getTransferTimeout allows a replica 2 s, plus 1 s for every 10 MB, to read or store a model.
