@@ -14,7 +14,7 @@ Each has a test that failed before its fix.
 | Evaluation, privacy | **A leak without noise.** A Python client without `evaluate` uploaded only if building it had failed on the patient's records, which the manifest showed. | `test_client_without_evaluate_skips_a_private_round_only_before_data_is_read` |
 | Weight cap, omission | **Residue, against P6.** The part of an omitted update above the cap stayed in the sum. The reviewer read this code and missed it, and only added the test after another had fixed it. | `TestRepliesAlwaysAddUpToTheirContributors` |
 | Aligned turns, manifests | **Mandates could be linked across studies**, by the turns that a device missed in both. [Alignment was removed](alignment.md#why-it-was-removed). | `TestStudiesSelectADeviceIndependently` |
-| Overload, gateway failure | **A revocation never committed, against P4.** Once one of four or more gateways had been busy, a call skipped the voters for good, even after all gateways had stopped. | `TestWriteReachesVotersAfterBusyGatewaysFail`, and one in Python |
+| Overload, gateway failure | **A revocation never committed, against P4.** Once one of four or more gateways had been busy, a call skipped the voters for good, even after all gateways had stopped. | `TestWriteReachesAVoterBehindGatewaysThatShedConnections`, and one in Python |
 | Rollback, object store | The study stalled if the source was in an evicted segment that only the proposing gateway had fetched. | `TestRollbackToAnEvictedSegmentAsksForThatSegment` |
 | Rollback, appointments | The next round opened before its devices were due. In a private study, a fraction of the cohort gives a version that is mostly noise. | `TestRoundAfterARollbackWaitsForItsAppointments` |
 

@@ -58,3 +58,5 @@ that run's profiles and histories. They were fixed together, so none has a figur
 
 On one machine, with six gateways, 7,500 revocations and 2,200 audits a second and the leader killed, neither build collapsed. The changes lowered the
 revocation p99 from 145 to 94 ms, and that of audits from 159 to 96 ms, in one run each.
+
+Skipping the voters [left writes waiting at silent gateways](bugs/silent-gateways-hide-voters.md), so it now lasts 3.5 s.

@@ -56,7 +56,7 @@ func (a *Aggregator) DeclinesHandshake(token []byte, helloBytes int) bool {
 }
 
 // declinesToken declines a standby device unless its round needs it, and a turn if the link has no capacity for a selection.
-// A device without a valid token needs a new appointment, so it is declined only if the link has no capacity for its handshake.
+// A device without a valid token needs a new appointment, so it is declined only if there is no capacity for its handshake.
 func (a *Aggregator) declinesToken(encrypted []byte) bool {
 	token, isSecret := a.scheduleKey.Load().ParseToken(encrypted)
 	isFirst := false

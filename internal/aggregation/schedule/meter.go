@@ -108,11 +108,11 @@ func (m *Meter) RecordHandshake(helloBytes int, isDeclined bool) {
 	}
 }
 
-// HasHandshakeCapacity reports whether the link has room for a handshake that may yield only a new appointment.
+// HasHandshakeCapacity reports whether the link and the replicas have room for a handshake that may yield only a new appointment.
 func (m *Meter) HasHandshakeCapacity(nowMs int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.link.hasHandshakeTokens(nowMs)
+	return m.link.hasHandshakeTokens(nowMs) && m.yield.hasTokens(nowMs, 0)
 }
 
 // AdmitsHandshake reports whether the link and the replicas have room for another selection at nowMs.

@@ -18,6 +18,9 @@ const (
 	minIncrease = 0.02
 	// minRatePerCore selections per second are training's minimum share, about a tenth of the machine.
 	minRatePerCore = 200
+	// Above lateConsentDelay on shared cores, that share is divided by lateShareDivisor. Each round still gets its guaranteed selections.
+	lateConsentDelay = 250 * time.Millisecond
+	lateShareDivisor = 10
 	// plannedMeanTime keeps a short decrease out of the appointments of later rounds.
 	plannedMeanTime = 10 * time.Second
 )
@@ -50,14 +53,20 @@ func (y *yieldControl) addSample(load LedgerLoad, hasLinkQueue bool, cost float6
 	y.meanRate += (y.usedRate - y.meanRate) * min(interval.Seconds()/plannedMeanTime.Seconds(), 1)
 	y.utilization += (load.Utilization - y.utilization) / 2
 	minRate := float64(minRatePerCore * max(load.CoreCount, 1))
+	lowestRate := minRate
+	if load.LocalDelay > lateConsentDelay && load.Utilization > minContendedUtilization {
+		lowestRate /= lateShareDivisor
+	}
 	if factor := y.chooseFactor(load, hasLinkQueue); factor >= 1 {
 		if y.rate *= factor; y.rate > 2*max(y.usedRate, minRate) {
 			y.rate = 0
+		} else if y.rate > 0 {
+			y.rate = max(y.rate, lowestRate)
 		}
 	} else if y.rate > 0 {
-		y.rate = max(factor*min(y.rate, y.usedRate), minRate)
-	} else if y.usedRate > minRate {
-		y.rate, y.meanRate, y.tokens = max(factor*y.usedRate, minRate), max(y.meanRate, y.usedRate), 0
+		y.rate = max(factor*min(y.rate, y.usedRate), lowestRate)
+	} else if y.usedRate > lowestRate {
+		y.rate, y.meanRate, y.tokens = max(factor*y.usedRate, lowestRate), max(y.meanRate, y.usedRate), 0
 	}
 	if y.hasDeclined {
 		y.limit.recordSaturation(max(y.meanRate, minRate), interval)

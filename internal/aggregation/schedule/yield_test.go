@@ -75,3 +75,19 @@ func TestAggregatorYieldsToARemoteReplicaOnACongestedLink(t *testing.T) {
 	y.addSample(LedgerLoad{Delay: 2 * maxConsentDelay}, true, 500, sampleInterval)
 	require.InDelta(t, delayedFactor*2000, y.rate, 10)
 }
+
+func TestLateConsentWritesTakeTheMinimumShareOfTraining(t *testing.T) {
+	m := &simulatedMachine{otherUtilization: 0.95, load: LedgerLoad{HasLocalDevices: true}}
+	m.offerLoad(10 * time.Second)
+	m.load.LocalDelay = time.Second
+	m.offerLoad(4 * time.Second)
+	require.InDelta(t, 0.04, m.offerLoad(time.Minute), 0.01, "both loads together fit the cores")
+	for m.AdmitsHandshake(m.nowMs) {
+		m.RecordSelection(0, 0)
+	}
+	require.False(t, m.HasHandshakeCapacity(m.nowMs), "a declined device that returns without a token yields too")
+
+	m.load.LocalDelay = 2 * maxConsentDelay
+	m.offerLoad(sampleInterval)
+	require.InDelta(t, 0.4, m.offerLoad(time.Second), 0.01, "the minimum share returns in one sample")
+}
