@@ -154,5 +154,5 @@ These are by the author of the fixes, a model.
 | Released devices after an upgrade, `21a836a` | All eight share one limit of 15 s, in publication time. [One of eight runs missed it](bugs/rolling-upgrade-under-load.md). |
 | The simulation's proofs, `60a3397` | It runs [with and without them](bugs/devices-without-proofs-leave-rounds-short.md). Its retry jitter now follows the seed, which hides [a rare short round](bugs/short-cohorts-in-random-workloads.md). |
 | `TestRelayedWriteWaitsForAKnownLeader`, `30b0841` | It calls `relayWrite` again. |
-| `TestTimeoutWithinARequestIsRetryable` | The server's timeout stays 5 s, because it also applies to the test's handshakes. The refusal must now come after one to six timeouts. Before, it could take 60 s. |
+| `TestTimeoutWithinARequestIsRetryable` | The server's timeout is 1 s again, and the test's handshakes have a separate one. The refusal must come after 1 to 30 s. Originally it could take 60 s. |
 | `runForReport` in `test/acceptance` | The exit status must agree with the report, and only time limits and the fractions of rounds and updates may be missed. The fault workload must include half of its updates, and included over 91% in 14 runs. `cohorts.json` has too few rounds for that check, and missed it in 2 of 20. |

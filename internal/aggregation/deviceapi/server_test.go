@@ -102,7 +102,8 @@ func startServerWithHandler(
 	var server errgroup.Group
 	server.Go(func() error {
 		return ServeListener(ctx, listener.(*net.TCPListener), Config{
-			Handler: handler, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: NewMetrics(prometheus.NewRegistry()),
+			Handler: handler, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, HandshakeTimeout: time.Hour,
+			Metrics: NewMetrics(prometheus.NewRegistry()),
 		})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })

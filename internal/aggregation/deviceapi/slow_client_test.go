@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -50,19 +51,14 @@ func TestSlowUploadsHoldNoMemoryThatTheyHaveNotFilled(t *testing.T) {
 
 func TestTimeoutWithinARequestIsRetryable(t *testing.T) {
 	t.Parallel()
-	// The timeout also applies to each handshake, which can take over a second on a busy machine.
-	const stallTimeout = 5 * time.Second
-	dial, request, startTime := startServerWithOptions(t, stallTimeout, nil), formatUpload(1, 100_000), time.Now()
-	var stalled []connection
+	const stallTimeout = time.Second
+	dial, request := startServerWithOptions(t, stallTimeout, nil), formatUpload(1, 100_000)
 	for _, size := range []int{10, 100, 1000, len(request) - 1} {
-		stalled = append(stalled, dial(t))
-		stalled[len(stalled)-1].sendText(t, request[:size])
-	}
-	lastSendTime := time.Now()
-	for _, c := range stalled {
+		c, startTime := dial(t), time.Now()
+		_, _ = c.Write([]byte(request[:size])) // If this process is descheduled, the timeout can precede the last bytes.
 		code, _ := c.receiveResponse(t)
 		require.Equal(t, protocol.CodeUnavailable, code)
-		require.WithinRange(t, time.Now(), startTime.Add(stallTimeout), lastSendTime.Add(6*stallTimeout))
+		require.WithinRange(t, time.Now(), startTime.Add(stallTimeout), startTime.Add(netconn.StallTimeout/2))
 	}
 }
 
