@@ -177,6 +177,7 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySched
 	if !p.isRunning || study.GetStartTimeMs() > study.GetLastRound().GetCloseTimeMs() {
 		s.predictor.RecordPause()
 	}
+	p.HasUncountedTurns = slices.ContainsFunc(ready, view.Peer.RunsEarlierRelease)
 	if study.GetLastRound().GetEstimatesCount() {
 		p.PublicCount = max(a.config.View.CountGrants(study.GetId()), 1)
 	}

@@ -144,7 +144,7 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	require.InEpsilon(t, l.bytesPerSecond, link.Rate, 0.15)
 
 	l.bytesPerSecond = 2 * demand
-	l.offerLoad(20 * time.Second)
+	l.offerLoad(15 * time.Second)
 	utilization, _ = l.offerLoad(30 * time.Second)
 	require.InDelta(t, 0.5, utilization, 1e-3)
 	require.Zero(t, l.link.rate)

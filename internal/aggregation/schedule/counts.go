@@ -61,6 +61,8 @@ func (c *counts) addEntry(e entry, sign int) {
 	}
 }
 
+func (c *counts) isMostlyWindowed() bool { return 2*c.windowed > c.known }
+
 func (c *counts) countBooked(slot int) int {
 	if slot < len(c.booked) {
 		return c.booked[slot]

@@ -27,7 +27,7 @@ func NewBenchmarkKey(cluster protocol.ClusterID) Key { return NewKey(sha256.Sum2
 func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durationMs uint32, enrolledCount int, startTimeMs int64) *FirstAppointments {
 	return &FirstAppointments{
 		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators, enrolledCount: enrolledCount,
-		plan: Plan{Timing: Timing{NextOpenMs: startTimeMs, DurationMs: int64(durationMs), PeriodMs: int64(durationMs)}, CohortSize: int(cohortSize)},
+		plan: Plan{Timing: Timing{NextOpenMs: startTimeMs, DurationMs: int64(durationMs), PeriodMs: int64(durationMs), DriftMs: assumedDriftMs}, CohortSize: int(cohortSize)},
 	}
 }
 
@@ -36,7 +36,7 @@ func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protoco
 	draw, plan := f.key.ComputeDraw(device, 0), f.plan
 	plan.AssumedLoad = f.AssumedLoad
 	turnMs := f.getTurnTime(draw)
-	standby := plan.planStandby(turnMs, plan.getStandbyRate(f.getLevel(), float64(f.enrolledCount)), draw)
+	standby := plan.planStandby(turnMs, plan.getStandbyRate(f.getLevel(), float64(f.enrolledCount)), draw, true)
 	appointment := plan.NewAppointment(turnMs, standby, plan.NextOpenMs)
 	appointment.Aggregator = f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name
 	f.key.AddTokens(&appointment, f.studyID, mandateIndex, standby, plan.NextOpenMs)

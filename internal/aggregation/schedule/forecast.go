@@ -88,6 +88,8 @@ func (s *Schedule) forecastArrivals(nowMs int64) (f forecast) {
 	f.attendance = h.estimateAttendance(float64(c.attended), c.countAbsent(nowMs-absenceMs))
 	if f.absence = 1 - f.attendance; c.Round == 1 {
 		f.absence = max(f.absence, min(minSpareCount/float64(c.attended+1)/4, 1))
+	} else if sampleCount := float64(c.Round-1) * turnCount; c.Round > 1 && sampleCount < minSpareCount {
+		f.absence = max(f.absence, 1/(sampleCount+priorCount)) // So few appointments cannot show that no device is ever absent.
 	}
 	f.punctualCount = f.attendance * (float64(c.countBooked(0)) - c.countAbsent(nowMs-delayMs))
 	f.vacantCount = turnCount - float64(c.selected)

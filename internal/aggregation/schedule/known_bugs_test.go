@@ -9,8 +9,9 @@ import (
 
 // This is an expected failure: it passes while journal/bugs/short-cohorts-in-random-workloads.md is open.
 func TestKnownBugShortCohortsInRandomWorkloads(t *testing.T) {
-	for _, seed := range []uint64{279, 898, 1030, 1073, 1478, 1611, 1687, 1838} {
-		e := runScenario(drawScenario(seed), seed)
+	for _, seed := range []uint64{239, 942, 2111, 2657, 3476} {
+		runs := runRandomWorkload(seed)
+		e := runs[len(runs)-1]
 		isShort := func(r roundResult) bool { return 100*r.firstHalfCount < 99*min(e.cohortSize, r.supply) }
 		assert.True(t, slices.ContainsFunc(e.rounds, isShort), "seed %d now fills its cohorts: update short-cohorts-in-random-workloads.md", seed)
 	}

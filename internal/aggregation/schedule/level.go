@@ -60,6 +60,8 @@ type census struct {
 	aheadCount int
 	// turnLimit is two turns above those of any punctual device, which full rounds may have displaced.
 	turnLimit uint32
+	// staleCount entries of the latest round had missed turns. The census has read the new bookings of includedStaleCount of them.
+	staleCount, includedStaleCount int
 }
 
 // computeMeanTurnCount averages the turns of the patients who wait for the exchange, and not for their device. They have an
@@ -135,6 +137,35 @@ func (s *Schedule) updateLevel(isNewRound bool) {
 	case isNewRound:
 		s.takeCensus()
 		s.history.levelRate = previous.rate + gain*(min(s.census.meanTurnCount-previous.turnCount, 2*previous.rate)-previous.rate)
+		if s.plan.HasUncountedTurns {
+			s.raiseAbsentToLevel()
+		}
+	}
+}
+
+// raiseAbsentToLevel presumes that the patients who do not come have their turns elsewhere. If those were owed, all others would wait for them.
+func (s *Schedule) raiseAbsentToLevel() {
+	for i := range s.entries {
+		if e := &s.entries[i]; e.TimeMs < s.counts.OpenMs {
+			e.TurnCount = max(e.TurnCount, uint32(math.Ceil(s.census.meanTurnCount)))
+		}
+	}
+}
+
+// detectStaleLevel counts a booking that is more than one turn above its entry, and beyond any lead.
+func (s *Schedule) detectStaleLevel(e *entry, booking Booking) {
+	if s.isCounted && booking.TurnCount > e.TurnCount+1 && s.getLevel().getLead(booking.TurnCount) > maxLead+maxLag {
+		s.census.staleCount++
+	}
+}
+
+// refreshStaleLevel repeats a census that missed turns, as after a restart with old bookings. With its level, the
+// patients would wait for as many rounds as it missed. factor is the growth of staleCount that justifies reading every entry.
+func (s *Schedule) refreshStaleLevel(factor int) {
+	if count := s.census.staleCount; count > factor*s.census.includedStaleCount {
+		knownCount := s.census.knownCount // updateLevel must still see lost bookings return.
+		s.takeCensus()
+		s.census.knownCount, s.census.staleCount, s.census.includedStaleCount = knownCount, count, count
 	}
 }
 

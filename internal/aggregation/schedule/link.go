@@ -25,8 +25,8 @@ const (
 	// Without congestion it is increaseRate, plus increaseGain*t after probeDelay plus t seconds at the limit.
 	// The limit then stays within a tenth of a constant capacity, and triples within 15 s.
 	decreaseRate, decreaseGain = 0.06, 0.15
-	increaseRate, increaseGain = 0.025, 0.025
-	probeDelay                 = 6 * time.Second
+	increaseRate, increaseGain = 0.025, 0.06
+	probeDelay                 = 5 * time.Second
 	// A long congestion lowers the limit too far. It returns at recoveryRate to recoveryFraction of its earlier value.
 	recoveryRate, recoveryFraction = 0.15, 0.6
 	onsetDecay                     = 0.9

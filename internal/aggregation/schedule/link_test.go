@@ -79,3 +79,16 @@ func TestLongQueueStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
 	addSample(30*time.Millisecond, 1)
 	require.True(t, m.HasLinkCapacity(3000))
 }
+
+// Without losses, only its growth distinguishes a queue from more distant devices.
+func TestGrowingQueueWithoutLossesStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
+	var m Meter
+	for index, roundTripMs := range []time.Duration{30, 100, 115, 130, 130, 130, 30} {
+		sample := Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: roundTripMs * time.Millisecond}
+		if sample.MedianRoundTrip = sample.MinRoundTrip; index > 0 && roundTripMs == 30 {
+			sample.RoundTripCount = 1
+		}
+		m.AddSample(sample)
+		require.Equal(t, roundTripMs < 130, m.HasLinkCapacity(int64(1000*index)), "sample %d", index)
+	}
+}

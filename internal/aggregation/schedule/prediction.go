@@ -2,6 +2,9 @@ package schedule
 
 import "slices"
 
+// assumedDriftMs is Timing.DriftMs before the first measurement. Its part decreases with each further one.
+const assumedDriftMs = 80
+
 // Predictor predicts when a study's next rounds open. It errs on the early side: an early
 // device is told to wait, but a late one is lost to its round. The zero Predictor is ready for use.
 type Predictor struct {
@@ -31,11 +34,12 @@ func (p *Predictor) PredictTiming(round RoundTimes, startMs, durationMs, nowMs i
 		p.openDelaysMs = append(p.openDelaysMs[max(len(p.openDelaysMs)+1-maxDelayCount, 0):], max(round.OpenMs-p.latest.CloseMs, 0))
 	}
 	p.latest = round
-	timing := Timing{Round: round.Number, OpenMs: round.OpenMs, NextOpenMs: startMs, DurationMs: durationMs, PeriodMs: durationMs}
+	timing := Timing{Round: round.Number, OpenMs: round.OpenMs, NextOpenMs: startMs, DurationMs: durationMs, PeriodMs: durationMs, DriftMs: assumedDriftMs}
 	delaysMs := slices.Sorted(slices.Values(p.openDelaysMs))
 	// A single delay may be that of an outage.
 	if len(delaysMs) > 1 {
 		timing.PeriodMs += min(delaysMs[0], durationMs)
+		timing.DriftMs = delaysMs[len(delaysMs)*3/4] - delaysMs[0] + 2*assumedDriftMs/int64(len(delaysMs))
 		timing.UsualPeriodMs = durationMs + min(delaysMs[(len(delaysMs)-1)/2], durationMs)
 	}
 	if round.IsOpen {

@@ -37,15 +37,28 @@ func drawScenario(seed uint64) scenario {
 	return s
 }
 
+// runRandomWorkload runs a seed's workload, and again with a storm that is not scaled by the availability.
+func runRandomWorkload(seed uint64) []*exchange {
+	s := drawScenario(seed)
+	runs := []*exchange{runScenario(s, seed)}
+	if s.stormFraction > 0 && s.availability < 1 {
+		s.stormFraction /= s.availability
+		runs = append(runs, runScenario(s, seed))
+	}
+	return runs
+}
+
 func TestCohortsFillInRandomWorkloads(t *testing.T) {
+	// These show the fixed causes in journal/bugs/short-cohorts-in-random-workloads.md.
+	seeds := []uint64{279, 898, 1030, 1073, 1478, 1611, 1687, 1838, 2039, 3455, 3512, 4218, 4310, 5950}
 	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			s := drawScenario(seed)
-			requireFullCohorts(t, runScenario(s, seed), 1)
-			if s.stormFraction > 0 && s.availability < 1 {
-				s.stormFraction /= s.availability
-				requireFullCohorts(t, runScenario(s, seed), 1)
+			for _, e := range runRandomWorkload(seed) {
+				requireFullCohorts(t, e, 1)
 			}
 		})
 	}

@@ -52,6 +52,7 @@ func (s *Schedule) MergeRecords(records []byte, recordSize int, isRelayed bool) 
 			s.mergeBooking(patient, booking, isRelayed)
 		}
 	}
+	s.refreshStaleLevel(1)
 	return nil
 }
 
@@ -60,6 +61,7 @@ func (s *Schedule) mergeBooking(patient uint32, booking Booking, isRelayed bool)
 		h.attendance, h.attendanceRound = 1-float64(booking.AbsencePercent)/100, booking.Round
 	}
 	if e := s.getEntry(patient); e.mergeWith(booking) != e.Booking {
+		s.detectStaleLevel(e, booking)
 		s.replaceBooking(e, e.mergeWith(booking))
 		if s.changeCount++; isRelayed {
 			s.changes = append(s.changes, patient)

@@ -32,6 +32,8 @@ type Plan struct {
 	// PublicCount is 0 unless the number of covered patients is secret, because it shows how many have spent their
 	// budgets. It is then an upper bound, which replaces that number wherever an appointment would reveal it.
 	PublicCount int
+	// HasUncountedTurns is set while an aggregator of an earlier release selects devices, because it shares no bookings.
+	HasUncountedTurns bool
 }
 
 // getTurnCount returns the number of patients that a round can select.
@@ -90,6 +92,9 @@ func (s *Schedule) SetPlan(plan Plan, nowMs int64) {
 	s.ignoresOutages = s.history.refusingRoundCount >= maxReturnRoundCount || s.ignoresOutages && plan.OutageEndMs > plan.OpenMs-2*plan.PeriodMs
 	if s.plan = plan; s.ignoresOutages {
 		s.plan.OutageEndMs = 0
+	}
+	if plan.Round > 1 && (s.history.attendance > highAttendance || s.counts.isMostlyWindowed()) {
+		s.plan.DriftMs = 0 // Only always-on devices that are offline need the margin.
 	}
 	// A recount reads every entry, so it ignores a round that opens slightly late.
 	const maxShift = 0.08
@@ -151,7 +156,8 @@ func (s *Schedule) replaceBooking(e *entry, b Booking) {
 // fitsAllPatients reports whether a round may need every patient who is online.
 func (s *Schedule) fitsAllPatients() bool {
 	onlineCount := s.history.attendance * float64(s.counts.covered)
-	onlineCount -= deviationCount * math.Sqrt((1-s.history.attendance)*onlineCount)
+	// The attendance is itself a sample of one round, and a patient who is booked for a later round cannot be recalled.
+	onlineCount -= 2 * deviationCount * math.Sqrt((1-s.history.attendance)*onlineCount)
 	return s.counts.covered <= s.plan.getTurnCount() || s.plan.Capacity == Unlimited && onlineCount <= float64(s.plan.CohortSize)
 }
 

@@ -267,6 +267,17 @@ func TestCheckInBeyondTheBoundNeedsTheLatestRoundButNoProof(t *testing.T) {
 	require.Equal(t, NotDue, s.CheckVisit(visit, proof, e.nowMs))
 }
 
+func TestCheckInBeyondTheBoundIsRefusedWithOrWithoutItsProof(t *testing.T) {
+	runScenario(scenario{patientCount: 2000, cohortSize: 500, roundCount: 5, availability: 1, onOpen: func(e *exchange, round int) {
+		if round == 5 {
+			e.updatePlan()
+			s, visit := e.schedules[0], Visit{Round: e.plan.Round, StayMs: protocol.AlwaysOn}
+			require.Equal(t, NotDue, s.CheckVisit(visit, Booking{TimeMs: e.nowMs, Round: e.plan.Round, TurnCount: 100}, e.nowMs))
+			require.Equal(t, NotDue, s.CheckVisit(visit, Booking{}, e.nowMs))
+		}
+	}}, 1)
+}
+
 func TestOutageInEveryRoundDoesNotStopAMostlyAbsentStudy(t *testing.T) {
 	e := runScenario(scenario{patientCount: 1000, cohortSize: 50, roundCount: 80, availability: 1, onOpen: func(e *exchange, round int) {
 		if round >= 20 {

@@ -48,7 +48,8 @@ func (p Plan) getStandbyRate(l level, onlineCount float64) float64 {
 }
 
 // planStandby gives standby to the first turns of a round, which are nearest to the previous one.
-func (p Plan) planStandby(turnMs int64, rate float64, draw Draw) Standby {
+// mayNeedAll is set until the measured attendance shows that the next round can do without some online patients.
+func (p Plan) planStandby(turnMs int64, rate float64, draw Draw, mayNeedAll bool) Standby {
 	slot := p.findSlot(turnMs)
 	if slot < 2 {
 		return Standby{}
@@ -63,7 +64,7 @@ func (p Plan) planStandby(turnMs int64, rate float64, draw Draw) Standby {
 	case p.Round > 1 || p.Round == 1 && !isIdle || float64(slot-1)+fraction >= firstFactor:
 	case !isNeededLater:
 		return Standby{TimeMs: timeMs, Count: max(min(count, 1)*(slot-1), 1)}
-	case isIdle && p.Round == 0:
+	case isIdle && mayNeedAll:
 		return Standby{timeMs, 1, true}
 	}
 	return usual
@@ -76,7 +77,8 @@ func (s *Schedule) PlanStandby(visit Visit, b Booking, nowMs int64) Standby {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	attendance := s.forecastArrivals(nowMs).attendance
+	f := s.forecastArrivals(nowMs)
+	attendance, mayNeedAll := f.attendance, s.plan.Round == 0 || (1-f.absence)*float64(s.counts.covered) < float64(s.plan.CohortSize)+s.plan.getSpareCount()
 	attendance /= 1 + deviationCount*math.Sqrt((1-attendance)/(float64(s.counts.attended)+s.history.weight))
 	rate := s.plan.getStandbyRate(s.getLevel(), attendance*float64(s.counts.covered-max(s.counts.windowed, s.counts.overdue[0])))
 	if s.plan.Capacity < s.plan.CohortSize {
@@ -84,7 +86,7 @@ func (s *Schedule) PlanStandby(visit Visit, b Booking, nowMs int64) Standby {
 		const recoveryFraction = 0.4
 		rate = (recoveryFraction*float64(s.plan.CohortSize)-float64(s.counts.overdue[0]))/float64(s.plan.getTurnCount()) - 1
 	}
-	return s.plan.planStandby(b.TimeMs, rate, visit.Draw)
+	return s.plan.planStandby(b.TimeMs, rate, visit.Draw, mayNeedAll)
 }
 
 // NeedsStandby reports whether the check-in of a standby device is of use: the latest round

@@ -11,6 +11,8 @@ const (
 	windowStart = 0.02
 	// turnFraction of the window holds the turns. In the rest, standby replaces the last absent devices.
 	turnFraction = 0.85
+	// At most maxDriftFraction of the window is left free for rounds that open later than predicted.
+	maxDriftFraction = 0.5
 )
 
 // Timing holds a study's latest round and the prediction of the next ones, in ledger time.
@@ -28,6 +30,8 @@ type Timing struct {
 	PeriodMs int64
 	// UsualPeriodMs is the same with the median time, or 0 before the first measurement.
 	UsualPeriodMs int64
+	// DriftMs is the time by which each round may open later than PeriodMs predicts.
+	DriftMs int64
 }
 
 func (t Timing) scaleDuration(fraction float64) int64 { return int64(fraction * float64(t.DurationMs)) }
@@ -75,9 +79,15 @@ func (t Timing) getWindowTime(slot int, fraction float64) int64 {
 	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart) + int64(fraction*float64(t.getWindowMs()))
 }
 
+// getDriftMarginMs returns the part of a slot's window that may precede its round's open. An online device that
+// comes early is told to wait, but an offline one repeats the appointment a period later, and so skips the round.
+func (t Timing) getDriftMarginMs(slot int) int64 {
+	return min(int64(slot)*t.DriftMs, int64(maxDriftFraction*float64(t.getWindowMs())))
+}
+
 // getTurnTime returns the time at fraction of the turns of a slot.
 func (t Timing) getTurnTime(slot int, fraction float64) int64 {
-	return t.getWindowTime(slot, fraction*turnFraction)
+	return t.getWindowTime(slot, fraction*turnFraction) + int64((1-fraction)*float64(t.getDriftMarginMs(slot)))
 }
 
 // getUncontendedTime is getWindowTime in slot 1 for a study that selects all its patientCount
@@ -85,9 +95,9 @@ func (t Timing) getTurnTime(slot int, fraction float64) int64 {
 func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 	const minStartMs, gapMs = 100, 5
 	windowMs := t.getWindowMs()
-	lengthMs := min(int64(patientCount)*gapMs, windowMs)
+	lengthMs := min(int64(patientCount)*gapMs, windowMs-t.getDriftMarginMs(1))
 	// The time to publish a large model varies by more than minStartMs, and an early device must connect again.
-	varianceMs := min(2*max(t.UsualPeriodMs-t.DurationMs, 0), (windowMs-lengthMs)/2)
+	varianceMs := max(min(2*max(t.UsualPeriodMs-t.DurationMs, 0), (windowMs-lengthMs)/2), t.getDriftMarginMs(1))
 	return t.NextOpenMs + min(t.scaleDuration(windowStart), minStartMs+lengthMs/20) + varianceMs + int64(fraction*float64(lengthMs))
 }
 

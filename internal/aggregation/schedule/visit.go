@@ -47,6 +47,7 @@ func (s *Schedule) CheckVisit(visit Visit, presented Booking, nowMs int64) Verdi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mergeBooking(visit.Patient, presented, true)
+	s.refreshStaleLevel(2)
 	if e := &s.entries[visit.Patient]; e.isAssumed() && visit.StayMs != protocol.AlwaysOn {
 		s.replaceBooking(e, Booking{TurnCount: e.TurnCount}) // Only always-on devices have FirstAppointments.
 	}
@@ -71,13 +72,13 @@ func (s *Schedule) CheckVisit(visit Visit, presented Booking, nowMs int64) Verdi
 func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64) bool {
 	l, f := s.getLevel(), s.forecastArrivals(nowMs)
 	// Where most devices are always on, a claim of short windows may be false, and must not harm them.
-	isMostlyWindowed := 2*s.counts.windowed > s.counts.known
+	isMostlyWindowed := s.counts.isMostlyWindowed()
 	switch lead := l.getLead(b.TurnCount); {
 	case lead > maxLead && b.Flags&flagRarelyAwake != 0 && !isMostlyWindowed && s.history.attendance > lowAttendance:
 		return false
 	case s.fitsAllPatients():
 		return true
-	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.isOutageRecent():
+	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.awaitsReturns(lead):
 		return false // The patients who are behind are about to return.
 	case lead > maxLead && s.needsLead(lead):
 		return isDue || f.isShort()
@@ -96,6 +97,12 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 	default:
 		return f.vacantCount > f.unscheduledCount-deviationCount*math.Sqrt(f.unscheduledCount)
 	}
+}
+
+// awaitsReturns reports whether devices that an outage has kept away may fill the latest round without a patient with lead.
+func (s *Schedule) awaitsReturns(lead float64) bool {
+	c := &s.counts
+	return s.isOutageRecent() && (c.overdue[0] > 0 || s.plan.OutageEndMs > c.OpenMs-c.PeriodMs || !s.needsLead(lead))
 }
 
 // awaitsDisplacedDevice reports whether an optional turn must wait for a punctual device that is about to fall two turns behind.
