@@ -39,6 +39,8 @@ var scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currenc
 type options struct {
 	seed                                               uint64
 	replicaCount, studyCount, patientCount, cohortSize int
+	// jitterSeed varies the appointments and retry delays of devices.
+	jitterSeed uint64
 	// followsAppointments makes a refused device wait for retry_after_ms, instead of polling.
 	followsAppointments bool
 	// omitsProofs makes such a device check in without the proof of its appointment.

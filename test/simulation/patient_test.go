@@ -38,7 +38,7 @@ func (e *exchange) enrollPatient(index int) {
 	require.NoError(e.t, err)
 	size := e.studyCount + 1
 	p := &patient{
-		exchange: e, index: index, key: key.PublicKey(), retryRandom: rand.New(rand.NewPCG(e.seed, uint64(index))),
+		exchange: e, index: index, key: key.PublicKey(), retryRandom: rand.New(rand.NewPCG(e.seed+e.jitterSeed, uint64(index))),
 		previousPositions: make([]uint64, size), mandates: make([]uint32, size), selectedRounds: make([]uint64, size),
 		hasAppointment: make([]bool, size), appointmentProofs: make([][]byte, size),
 	}
@@ -113,7 +113,7 @@ func (p *patient) sendCheckIn(study uint32) {
 	target.spawnTask(func(ctx context.Context) {
 		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
 		if refusal != nil {
-			if refusal.Appointment == nil && refusal.RetryAfterMs > 0 {
+			if refusal.Code == protocol.CodeStaleView {
 				// The aggregator's jitter has this distribution, but does not follow the seed.
 				refusal.RetryAfterMs = 100 + p.retryRandom.Int64N(400)
 			}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"log/slog"
@@ -67,7 +68,9 @@ func (e *exchange) startAggregator(index int) {
 	require.NoError(e.t, err)
 	p := &process{exchange: e, name: getAggregatorName(index), view: view.New(), replicaIndex: index}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.aggregator = round.New(round.Config{Name: p.name, ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
+	config := round.Config{Name: p.name, ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p}
+	binary.BigEndian.PutUint64(config.ScheduleKey[:], e.jitterSeed)
+	p.aggregator = round.New(config)
 	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
 	p.bookingSync = p.aggregator.NewBookingSync(p.name, p.coordinator.ListGrantedLimits)
 	e.processes[index] = p

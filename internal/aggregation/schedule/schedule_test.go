@@ -289,3 +289,20 @@ func TestOutageInEveryRoundDoesNotStopAMostlyAbsentStudy(t *testing.T) {
 		require.GreaterOrEqual(t, r.selectedCount, 40, "%v", e.rounds[20:])
 	}
 }
+
+func TestCohortOfMostPatientsNearlyFillsAfterBriefOutages(t *testing.T) {
+	for seed := range uint64(10) {
+		s := scenario{patientCount: 125, cohortSize: 100, roundCount: 40, availability: 1, durationMs: 2000, maxLagMs: 20, maxOpenDelayMs: 30}
+		s.onOpen = func(e *exchange, round int) {
+			if e.isDown = round%7 == 6; e.isDown {
+				e.addEvent(e.nowMs+s.durationMs/8, func() { e.endOutage(true) })
+			}
+		}
+		rounds := runScenario(s, seed).rounds
+		for round := 1; round <= s.roundCount; round++ {
+			if round%7 != 6 {
+				require.GreaterOrEqual(t, rounds[round].firstHalfCount, 95, "round %d with seed %d: %v", round, seed, rounds)
+			}
+		}
+	}
+}

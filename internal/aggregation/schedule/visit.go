@@ -99,10 +99,12 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 	}
 }
 
-// awaitsReturns reports whether devices that an outage has kept away may fill the latest round without a patient with lead.
+// awaitsReturns reports whether a patient with lead must wait for the devices that an outage has kept away.
+// It is false if the latest round can be full only with that patient.
 func (s *Schedule) awaitsReturns(lead float64) bool {
 	c := &s.counts
-	return s.isOutageRecent() && (c.overdue[0] > 0 || s.plan.OutageEndMs > c.OpenMs-c.PeriodMs || !s.needsLead(lead))
+	isShortWithoutThem := c.covered-c.overdue[0] < s.plan.CohortSize || s.plan.OutageEndMs > c.OpenMs
+	return s.isOutageRecent() && (isShortWithoutThem || !s.needsLead(lead))
 }
 
 // awaitsDisplacedDevice reports whether an optional turn must wait for a punctual device that is about to fall two turns behind.
