@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -131,6 +132,16 @@ func (e *exchange) newDueSchedule(delay time.Duration) *client.Schedule {
 	return schedule
 }
 
+// getCheckInTime returns the time of the next check-in of schedule, also if it has passed.
+func (e *exchange) getCheckInTime(p *patient, schedule *client.Schedule) time.Time {
+	session := e.Public.NewDevice(p.key).NewSession(client.SessionConfig{
+		Schedule: schedule, Handler: &appointmentKeeper{membership: client.Membership{Study: e.study.GetId(), Mandate: p.mandate}},
+	})
+	defer session.Close()
+	next, _ := session.GetNextTime(time.Time{})
+	return next
+}
+
 func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	patients := e.startContendedStudy(40, 10, 2*time.Second)
@@ -139,12 +150,23 @@ func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 	var devices sync.WaitGroup
 	for _, p := range patients {
 		devices.Go(func() {
+			var fallback time.Duration
 			for schedule := e.newDueSchedule(0); ctx.Err() == nil; {
+				fallbackTime, isDeclined := e.getCheckInTime(p, schedule).Add(fallback), false
+				fallback = 0
 				e.keepAppointment(ctx, p, e.Public.NewDevice(p.key), schedule, func(result client.CheckInResult) {
-					if result.Err != nil && strings.Contains(result.Err.Error(), "declined the appointment's handshake") {
-						cancel()
+					if refusal, ok := errors.AsType[*protocol.Refusal](result.Err); ok && refusal.Appointment != nil {
+						fallback = time.Duration(refusal.Appointment.FallbackMs) * time.Millisecond
+					} else if result.Err == nil {
+						fallback = time.Duration(result.Selection.Appointment.FallbackMs) * time.Millisecond
+					} else {
+						isDeclined = strings.Contains(result.Err.Error(), "declined the appointment's handshake")
 					}
 				})
+				if isDeclined && time.Now().Before(fallbackTime) {
+					assert.WithinDuration(t, fallbackTime, e.getCheckInTime(p, schedule), 0)
+					cancel()
+				}
 			}
 		})
 	}

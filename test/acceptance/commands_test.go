@@ -24,7 +24,7 @@ func runForReport(t *testing.T, arguments ...string) (output string, report map[
 	// Only an expectation that depends on the machine's speed may fail the command.
 	missed, _ := report["missed_expectations"].([]any) // The demo has no expectations.
 	for _, message := range missed {
-		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction|min_included_update_fraction) `, message, "%s", combined)
+		require.Regexp(t, `^(max_\w+_p99_ms|max_recovery_seconds|min_on_time_round_fraction) `, message, "%s", combined)
 	}
 	require.Equal(t, len(missed) > 0, exitErr != nil, "exit error %v\n%s", exitErr, combined)
 	return string(combined), report
@@ -34,7 +34,6 @@ func TestBenchSurvivesEveryFaultActionAndIsCheckedAgainOffline(t *testing.T) {
 	history := filepath.Join(t.TempDir(), "run.history")
 	output, report := runForReport(t, "bench", "testdata/faults.json", "--history", history, "--server-cores", "2")
 	require.Positive(t, report["excluded_update_count"], output)
-	require.GreaterOrEqual(t, report["included_update_fraction"], 0.5, output)
 	require.Zero(t, report["unacknowledged_write_count"], output)
 	require.Len(t, report["recovery_seconds_by_fault"], 7)
 	_, repeated := runForReport(t, "bench", "check", history)

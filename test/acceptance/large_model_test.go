@@ -29,9 +29,14 @@ func (e *exchange) newParticipant(update client.Update) *client.Participant[stru
 
 // The model is large enough that replicas stage it as a derivation.
 func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
+	t.Run("8 bits", func(t *testing.T) { requireSmallUpdate(t, nil, 1.0/125) })
+	t.Run("exact", func(t *testing.T) { requireSmallUpdate(t, map[string]string{tensor.TransferMetadataKey: "exact"}, 1e-4) })
+}
+
+func requireSmallUpdate(t *testing.T, metadata map[string]string, weightTolerance float64) {
 	const weightCount = 2_100_000
 	e := startExchange(t, localcluster.Options{})
-	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{weightCount}}, {Name: "running_var"}}, make([]float32, weightCount+1), nil)
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{weightCount}}, {Name: "running_var"}}, make([]float32, weightCount+1), metadata)
 	require.NoError(t, err)
 	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, &fedfencev1.CreateStudyRequest{
 		Name: "large", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: model, Paused: true,
@@ -51,7 +56,7 @@ func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
 	next, err := fleet.ReadModel(e.Context, e.Researcher, e.study, 1)
 	require.NoError(t, err)
 	weights := next.Parameters[:weightCount]
-	require.InEpsilonSlice(t, []float32{1e-5, 1e-5}, []float32{slices.Min(weights), slices.Max(weights)}, 1.0/125)
+	require.InEpsilonSlice(t, []float32{1e-5, 1e-5}, []float32{slices.Min(weights), slices.Max(weights)}, weightTolerance)
 	var mean float64
 	for _, weight := range weights {
 		mean += float64(weight) / weightCount
