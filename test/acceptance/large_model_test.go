@@ -30,7 +30,9 @@ func (e *exchange) newParticipant(update client.Update) *client.Participant[stru
 // The model is large enough that replicas stage it as a derivation.
 func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
 	t.Run("8 bits", func(t *testing.T) { requireSmallUpdate(t, nil, 1.0/125) })
-	t.Run("exact", func(t *testing.T) { requireSmallUpdate(t, map[string]string{tensor.TransferMetadataKey: "exact"}, 1e-4) })
+	t.Run("exact", func(t *testing.T) {
+		requireSmallUpdate(t, map[string]string{tensor.TransferMetadataKey: "exact"}, 1e-4)
+	})
 }
 
 func requireSmallUpdate(t *testing.T, metadata map[string]string, weightTolerance float64) {

@@ -83,8 +83,8 @@ func TestLongQueueStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
 // Without losses, only its growth distinguishes a queue from more distant devices.
 func TestGrowingQueueWithoutLossesStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
 	var m Meter
-	for index, roundTripMs := range []time.Duration{30, 100, 115, 130, 130, 130, 30} {
-		sample := Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: roundTripMs * time.Millisecond}
+	for index, roundTripMs := range []int{30, 100, 115, 130, 130, 130, 30} {
+		sample := Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: time.Duration(roundTripMs) * time.Millisecond}
 		if sample.MedianRoundTrip = sample.MinRoundTrip; index > 0 && roundTripMs == 30 {
 			sample.RoundTripCount = 1
 		}

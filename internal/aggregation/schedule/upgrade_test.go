@@ -26,9 +26,10 @@ func TestNoDeviceWaitsForTurnsThatAnEarlierReleaseGaveToOthers(t *testing.T) {
 		for seed := range uint64(10) {
 			var upgradeEndMs int64
 			e := runScenario(scenario{patientCount: patientCount, cohortSize: patientCount / 2, roundCount: 40, availability: 1, onOpen: func(e *exchange, round int) {
-				if round == 1 {
+				switch round {
+				case 1:
 					e.offlineCount, e.plan.HasUncountedTurns = patientCount/2, true
-				} else if round == 20 {
+				case 20:
 					e.offlineCount, e.plan.HasUncountedTurns, upgradeEndMs = 0, false, e.nowMs
 				}
 			}}, seed)
