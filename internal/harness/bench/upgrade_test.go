@@ -28,7 +28,10 @@ const (
 	upgradeShardCount = 4
 )
 
-var releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
+var (
+	releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
+	ignoresP99     = flag.Bool("ignore-p99", false, "omit the p99 latency limits of TestRollingUpgradeUnderLoad, which depend on the machine")
+)
 
 // The files are from "fedfence bench testdata/version2.json --scale 0.2" of release 116244a.
 func TestFilesOfFormatVersion2StillOpen(t *testing.T) {
@@ -102,7 +105,8 @@ func runRollingUpgrade(t *testing.T, clientBinary string) {
 	result, err := report.BuildFromHistory(h)
 	require.NoError(t, err)
 	require.NoError(t, result.WriteSummary(t.Output()))
-	require.True(t, result.IsPassing())
+	require.Zero(t, result.ViolationCount)
+	require.Empty(t, slices.DeleteFunc(result.MissedExpectations, func(message string) bool { return *ignoresP99 && strings.Contains(message, "_p99_ms ") }))
 	require.Len(t, versionCounts, 2)
 	requireContributionsAfter(t, patients, upgradedTime)
 }
