@@ -1,9 +1,9 @@
-# A study with many ineligible signers keeps aborting rounds
+# A study with criteria keeps aborting rounds after its budgets are spent
 
 - **Status:** open
 - **Found by:** a reviewer, a model.
 - **Symptom:** Once its eligible patients have spent their budgets, the study opens and aborts rounds until its owner pauses it.
-- **Cause:** The ledger cannot tell an ineligible patient from an absent one.
+- **Cause:** The ledger cannot tell an ineligible patient from an absent one. It also never stops a private study with criteria for spent budgets, because only eligible patients spend them, and the stop would disclose that.
 - **Fix:** None. [One attempt](../remaining-faults.md) stalled returning phones, and disclosed that a later signer had contributed.
-- **Test:** None.
+- **Test:** `test/knownbugs/ineligible_signers_keep_rounds_aborting.py` fails as expected, and passes without the criterion.
 - **Cost:** Each such round costs two records, and no budget or payment.

@@ -1,9 +1,9 @@
-# The rolling upgrade under load does not pass every run
+# After a rolling upgrade, a device got no turn for ten rounds
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** `TestRollingUpgradeUnderLoad`.
-- **Symptom:** From 116244a it selected 304 and 323 devices for a cohort of 300. From 1f132b5, on a shared machine with a load average of 60 or more, 6 of 8 runs passed, and none had a violation or too large a cohort. One missed the revocation p99 with 306 ms, while its generators lagged by 288 ms. In another, one of eight released devices had no turn for 20 s around the end of the upgrade, and then caught up. Two earlier runs at load averages of 110 to 350 had short cohorts and missed time limits.
-- **Cause:** The excess was probably [a block of quota granted twice](../full-cohorts.md#a-block-of-quota-granted-twice) or [a quota bypass](../lead-bound.md#a-quota-bypass), both fixed. The gap of 20 s is unexplained.
-- **Fix:** None for the gap.
-- **Test:** That test, with `-released-binary`. It stays out of CI. Each released device must now be in a version within 15 s of the upgrade; the limit of 16 s after each other device had hidden such a gap.
-- **Cost:** None.
+- **Symptom:** In one of eight upgrades from 1f132b5, a released device had no turn for 20 s around the end. Without load, two of four upgrades had a device that waited seven rounds or more after the end, in a rotation of two.
+- **Cause:** Aggregators of 1f132b5 count no turns and share no bookings with upgraded ones. Their patients therefore looked absent, and were owed up to four turns. After the upgrade, the others waited for them. The earlier cohorts of 304 and 323 for 300 were probably [a block of quota granted twice](../full-cohorts.md#a-block-of-quota-granted-twice) or [a quota bypass](../lead-bound.md#a-quota-bypass).
+- **Fix:** While an aggregator of an earlier release is ready, absent patients stay at the level. In four upgrades without load, no device then waited more than four rounds after the end. During the upgrade, the two releases still compete for the cohort, and a device waited up to six rounds.
+- **Test:** `TestNoDeviceWaitsForTurnsThatAnEarlierReleaseGaveToOthers` fails without the fix. CI runs `TestRollingUpgradeUnderLoad` from 1f132b5 as a step of its own, with every check except the two p99 limits.
+- **Cost:** Turns that a device misses during an upgrade are not made up.
