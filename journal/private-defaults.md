@@ -80,3 +80,12 @@ Each cell has the held-out loss, and the strongest odds ratio.
 | `nafld1`, a sample of 2,000 | `status`: **age**, male, bmi | 0.2340, 5.48 | 0.2325, 5.17 | 0.2336, 4.85 | 0.3477, 4.09 |
 
 The margins of `study evaluate` covered the true loss, accuracy and AUC in all eight runs. Before, it printed a loss of 0.461 ± 0.041 for `flchain`.
+
+Three further tables ran in the same way at 9204027, once for each ε, with a sample of 2,000 rows. They are the copies in the Python package `statsmodels`, and their columns were chosen before the runs.
+These losses are over all 2,000 rows, to which the pooled model was fitted too.
+
+| Table | Outcome and features | Pooled | Defaults | ε = 2.2 |
+| --- | --- | --- | --- | --- |
+| `cataneo2`, Cattaneo's births | `bweight < 2500`: **nprenatal**, mage, medu, monthslb, order | 0.2173, 0.53 | 0.2178, 0.52 | 0.2182, 0.50 |
+| `racd10data`, from Cameron and Trivedi | `actlim`: **totchr**, age, educyr, female, medicaid | 0.5235, 2.17 | 0.5249, 2.26 | 0.5254, 2.50 |
+| `randhie`, the RAND Health Insurance Experiment | `mdvis > 0`: **disea**, lncoins, idp, physlm, hlthp | 0.6046, 1.50 | 0.6053, 1.58 | 0.6063, 1.71 |
