@@ -16,11 +16,15 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
-// These tests estimate synthetic rows from what a researcher may read: a study's versions and manifests.
+// These tests estimate synthetic rows from a study's versions, and from manifests that an auditor reads or a researcher infers.
 const (
 	participantCount, recordFeatureCount = 486, 13
 	// A row counts as recovered if its label is right and each feature is within this many standard deviations.
 	recoveryTolerance = 0.1
+	// labelNormShare is the mean part of an update that is in the label's coordinate: the mean of 1/norm(1, features).
+	labelNormShare = 0.281
+	// maxAccuracyGain is the project's target for guesses of a balanced label.
+	maxAccuracyGain = 0.05
 )
 
 type patientRow struct {
@@ -52,6 +56,18 @@ func drawManifests(random *rand.Rand, cohortSize, contributionCount int) *mat.De
 		}
 	}
 	return mat.NewDense(len(cells)/participantCount, participantCount, cells)
+}
+
+// inferManifests returns the manifests that follow from the times of signing. One patient signs before each round, and
+// the cohort has room for all, so each contributes to the next contributionCount versions. The indexes wrap, as in a longer study.
+func inferManifests(contributionCount int) *mat.Dense {
+	manifests := mat.NewDense(participantCount, participantCount, nil)
+	for patient := range participantCount {
+		for offset := range contributionCount {
+			manifests.Set((patient+offset)%participantCount, patient, 1)
+		}
+	}
+	return manifests
 }
 
 func newLogisticSpec() *Spec {
@@ -109,9 +125,13 @@ func estimateRows(estimator mat.Matrix, differences *mat.Dense) []patientRow {
 	return rows
 }
 
-func newLeastSquaresEstimator(t *testing.T, manifests *mat.Dense) mat.Matrix {
+// newLeastSquaresEstimator has the least squared error of all linear estimators if ridge is the noise's variance divided by the updates'.
+func newLeastSquaresEstimator(t *testing.T, manifests *mat.Dense, ridge float64) mat.Matrix {
 	var gram, estimator mat.Dense
 	gram.Mul(manifests.T(), manifests)
+	for i := range participantCount {
+		gram.Set(i, i, gram.At(i, i)+ridge)
+	}
 	require.NoError(t, estimator.Solve(&gram, manifests.T()))
 	return &estimator
 }
@@ -135,7 +155,7 @@ func TestVersionsWithoutPrivacyRevealEveryRow(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	rows, manifests := generateRows(random), drawManifests(random, 100, 125)
 	var score estimateScore
-	score.addRows(rows, estimateRows(newLeastSquaresEstimator(t, manifests), publishVersions(t, rows, manifests, 0, 0)))
+	score.addRows(rows, estimateRows(newLeastSquaresEstimator(t, manifests, 0), publishVersions(t, rows, manifests, 0, 0)))
 	require.Equal(t, participantCount, score.recoveredCount)
 }
 
@@ -147,7 +167,7 @@ func TestPrivateVersionsRevealNoRow(t *testing.T) {
 	cohortSize := privacy.Plan{Charge: charge, ParameterCount: newLogisticSpec().countParameters()}.ComputeMinCohortSize()
 	random := rand.New(rand.NewPCG(1, 0))
 	manifests := drawManifests(random, int(cohortSize), privacy.DefaultMaxContributions)
-	leastSquares := newLeastSquaresEstimator(t, manifests)
+	leastSquares := newLeastSquaresEstimator(t, manifests, 0)
 	var participants, others, summed estimateScore
 	for trial := range byte(trialCount) {
 		rows := generateRows(random)
@@ -161,10 +181,33 @@ func TestPrivateVersionsRevealNoRow(t *testing.T) {
 	t.Logf("cohort %d: labels right for %.3f of participants (%.3f by sums) and %.3f of others",
 		cohortSize, participants.computeAccuracy(), summed.computeAccuracy(), others.computeAccuracy())
 	require.Zero(t, participants.recoveredCount+summed.recoveredCount)
-	require.LessOrEqual(t, participants.computeAccuracy()-others.computeAccuracy(), 0.05)
+	require.LessOrEqual(t, participants.computeAccuracy()-others.computeAccuracy(), maxAccuracyGain)
 
-	// The whole budget shifts the sum by sqrt(2*rho) standard deviations of the noise. On
-	// average 0.281 of that is in the label's coordinate: the mean of 1/norm(1, features).
-	bound := distuv.UnitNormal.CDF(0.281 * math.Sqrt(2e-9*float64(budget)))
+	// The whole budget shifts the sum by sqrt(2*rho) standard deviations of the noise.
+	bound := distuv.UnitNormal.CDF(labelNormShare * math.Sqrt(2e-9*float64(budget)))
 	require.LessOrEqual(t, summed.computeAccuracy(), bound+3*math.Sqrt(0.25/float64(summed.rowCount)))
+}
+
+// measureAccuracyGain returns the share of labels that ridge regression guesses right, minus one half.
+func measureAccuracyGain(t *testing.T, epsilon float64, manifests *mat.Dense) float64 {
+	const trialCount = 60
+	_, charge, err := privacy.ComputeBudget(epsilon, privacy.DefaultMaxContributions)
+	require.NoError(t, err)
+	noiseRatio := privacy.ComputeNoiseDeviation(charge) / labelNormShare
+	estimator, random := newLeastSquaresEstimator(t, manifests, noiseRatio*noiseRatio), rand.New(rand.NewPCG(1, 0))
+	var score estimateScore
+	for trial := range byte(trialCount) {
+		rows := generateRows(random)
+		score.addRows(rows, estimateRows(estimator, publishVersions(t, rows, manifests, charge, trial)))
+	}
+	t.Logf("epsilon %g: labels right for %.3f of participants", epsilon, score.computeAccuracy())
+	require.Zero(t, score.recoveredCount)
+	return score.computeAccuracy() - 0.5
+}
+
+// This is an expected failure: it passes while journal/bugs/default-epsilon-exceeds-label-target.md is open.
+func TestKnownBugResearcherGuessesLabelsAboveTheTarget(t *testing.T) {
+	t.Parallel()
+	gain := measureAccuracyGain(t, privacy.DefaultEpsilon, inferManifests(privacy.DefaultMaxContributions))
+	require.Greater(t, gain, maxAccuracyGain, "the default meets the target: update default-epsilon-exceeds-label-target.md")
 }
