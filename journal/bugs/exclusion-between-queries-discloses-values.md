@@ -8,6 +8,6 @@
   - Noise is the private study, which is the default.
   - Leaving out p until 20 patients have joined does not help when p revokes or is absent, because p must then be left out.
   - Refusing a set within 20 patients of an earlier one refuses an ordinary second query after any dropout. The sets A, B and A ∪ B ∪ {p} still pass.
-  - A training round, a rollback and another round disclose p's update in the same way.
+  - A training round, a rollback and another round disclose p's update in the same way. One query with `--bins 1000` also put each of 24 patients' values in its own bin, without saying whose it is.
 - **Test:** `test/knownbugs/exclusion_between_queries_discloses_values.py` shows it without the reviewer's help. Without the grant the sums are equal.
 - **Cost:** None. Patients sign this risk, and a reviewer approves the study.

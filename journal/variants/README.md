@@ -53,4 +53,5 @@ Each journal entry has its own method. Copy the patch before you check out its c
 | `replica-governor` | `e6c085e` | A lightly loaded replica uses one processor | [an update's cost](../update-cost.md) |
 | `idle-replica-processor` | `88a8957` | A nearly idle replica runs on one processor | [large models](../large-models.md#less-work-per-byte) |
 | `compressed-accuracy` | `5fb6885` | Trains on MIT-BIH with exact and with compressed downloads | [quantization](../quantization.md#compressed-downloads) |
+| `private-beat-accuracy` | `9204027` | Trains on MIT-BIH with a given ε, number of versions and decay | [long runs](../bugs/long-private-run-loses-accuracy.md) |
 | `rendezvous-devices` | `fe77560` | Weighted rendezvous hashing chooses a device's aggregator | [capacity](../capacity.md#with-device-sessions) |

@@ -19,6 +19,9 @@ const (
 	// beatGradientBound clips nearly every update of PresetBeats. That finds more of the
 	// rare classes of beats, which are on few devices, at the cost of calibration.
 	beatGradientBound = 0.3
+	// minBeatDecayVersions keeps most of the rate for the first versions of a long study of PresetBeats.
+	// Without decay, its F1 drifts with the noise. See journal/bugs/long-private-run-loses-accuracy.md.
+	minBeatDecayVersions = 100
 )
 
 // AddPrivateDefaults returns d with a small model, and with one step on all rows of a device.
@@ -72,7 +75,11 @@ func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
 	if p.Spec.Preset == PresetBeats {
 		// A closer fit of the training beats finds fewer ventricular beats in other patients.
 		noiseRatio := privacy.Plan{Charge: p.Charge, ParameterCount: p.Spec.countParameters(), CohortSize: p.CohortSize}.ComputeNoiseRatio()
-		return &fedfencev1.FedAdam{LearningRate: roundToDigits(min(0.03, 0.015/noiseRatio), 2), Beta2: 0.99, Tau: tau}
+		adam := &fedfencev1.FedAdam{LearningRate: roundToDigits(min(0.03, 0.015/noiseRatio), 2), Beta2: 0.99, Tau: tau}
+		if p.VersionCount > privacy.DefaultMaxContributions {
+			adam.DecayVersions = max(p.VersionCount, minBeatDecayVersions)
+		}
+		return adam
 	}
 	// A low beta2 forgets the large first gradients, which would otherwise slow the fit of a rare outcome.
 	learningRate, beta2 := p.computeSignalLevel()/3.5/math.Sqrt(p.countAveragedRounds()), 0.4

@@ -41,6 +41,14 @@ func TestPrivateDefaultsTrainTheSmallestAcceptedCohortAtAnyClipNorm(t *testing.T
 	}
 }
 
+func TestServerRateForBeatsDecaysInALongStudy(t *testing.T) {
+	spec, err := Definition{Architecture: "mlp", Preset: PresetBeats}.AddPrivateDefaults().BuildSpec("")
+	require.NoError(t, err)
+	for versionCount, expected := range map[uint32]uint32{privacy.DefaultMaxContributions: 0, 50: 100, 300: 300} {
+		require.Equal(t, expected, PrivatePlan{spec, 1, 1_000_000, 1200, versionCount}.NewFedAdam().GetDecayVersions())
+	}
+}
+
 // offlineStudy runs rounds with the arithmetic of devices and servers.
 type offlineStudy struct {
 	t      *testing.T
