@@ -50,6 +50,9 @@ func ExtendFromBucket(ctx context.Context, directory, settingsPath string, start
 		if err == nil && m.Snapshot != previousSnapshot {
 			models, err = m.listModels(ctx, directory, startStage)
 		}
+		if err == nil {
+			err = m.newCandidateStore(directory, models).resolveCandidates()
+		}
 		if err != nil {
 			return err
 		}

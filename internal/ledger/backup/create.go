@@ -45,6 +45,9 @@ func updateManifest(directory string, cluster *protocol.Cluster, update func(*Ma
 	if err := update(manifest); err != nil {
 		return nil, err
 	}
+	if err := manifest.Snapshot.checkFilesExist(directory); err != nil {
+		return nil, fmt.Errorf("backup lacks a file of its snapshot: keep %s, and back up to another directory: %w", directory, err)
+	}
 	manifest.ModelFileCount = new(countModelFiles(directory))
 	return manifest, manifest.writeManifest(directory)
 }

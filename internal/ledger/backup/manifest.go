@@ -5,6 +5,7 @@
 //	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages
 //	records/FIRST-TERM-INDEX a tail: a segment of records that a stopped replica did not know to be committed
 //	models/HH/HASH           a safetensors file, named after its SHA-256
+//	candidates/              models of survivors that no record names yet
 //	snapshot/HASH            the files of a Snapshot, if the source had lost records
 //
 // Records never change, so any prefix of them is a consistent state, and a later

@@ -31,6 +31,8 @@ type modelReference struct {
 	version       uint64
 	hash          protocol.Hash
 	publishTimeMs int64
+	// position is that of the record, or 0 for a version of a snapshot.
+	position uint64
 }
 
 func (r modelReference) String() string {
@@ -39,7 +41,7 @@ func (r modelReference) String() string {
 
 // appendModelReference appends the version that record creates, if any.
 func appendModelReference(models []modelReference, record *fedfencev1.Record) []modelReference {
-	model := modelReference{publishTimeMs: record.GetTimeMs()}
+	model := modelReference{publishTimeMs: record.GetTimeMs(), position: record.GetPosition()}
 	if create := record.GetCommand().GetCreateStudy(); create != nil {
 		model.studyID = record.GetStudyId()
 		copy(model.hash[:], create.GetModelHash())
@@ -103,7 +105,7 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 			return nil, err
 		}
 		for _, model := range index.Models {
-			models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs})
+			models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs, 0})
 		}
 	}
 	compareModels := func(a, b modelReference) int {

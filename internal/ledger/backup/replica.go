@@ -81,7 +81,8 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 	if err := m.addCommittedRecords(ctx, directory, origin, tail.committedPosition, func(*fedfencev1.Record) { advance(1) }); err != nil {
 		return err
 	}
-	if err := errors.Join(m.recoverSegments(ctx, directory, origin.fetchSegment), applyTail()); err != nil {
+	committedStudies := origin.state.ListStudies()
+	if err := applyTail(); err != nil {
 		return err
 	}
 	last := origin.state.GetState()
@@ -95,8 +96,20 @@ func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *pr
 	if err := m.addLatestTail(ctx, directory, previousTail, tail); err != nil {
 		return err
 	}
+	// The replica may still have the rows of a lost segment in its database.
+	if m.CountLostSegments() > 0 {
+		if err := origin.state.ArchiveCompleteSegments(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.recoverSegments(ctx, directory, origin.fetchSegment); err != nil {
+		return err
+	}
 	models, err := m.rescanRecords(ctx, directory, startStage)
 	if err != nil {
+		return err
+	}
+	if err := m.newCandidateStore(directory, models).addReplica(ctx, origin, committedStudies); err != nil {
 		return err
 	}
 	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
@@ -290,9 +303,13 @@ func (s replicaSource) deriveModel(ctx context.Context, model modelReference) ([
 		// The replica ends before the version, or has archived it long after its derivation.
 		return nil, modelstore.ErrMissing
 	}
+	return s.deriveVersion(ctx, study, version)
+}
+
+func (s replicaSource) deriveVersion(ctx context.Context, study *fedfencev1.Study, version *fedfencev1.Version) ([]byte, error) {
 	var parentErr error
 	data, err := modelstore.DeriveModel(vfs.Default, s.modelDirectory, study, version, func() (data []byte, _ error) {
-		parent := modelReference{studyID: model.studyID, version: model.version - 1, hash: protocol.Hash(version.GetParentModelHash())}
+		parent := modelReference{studyID: study.GetId(), version: version.GetNumber() - 1, hash: protocol.Hash(version.GetParentModelHash())}
 		if data, parentErr = readModel(s.backupDirectory, parent); parentErr != nil {
 			data, parentErr = s.fetchModel(ctx, parent)
 		}

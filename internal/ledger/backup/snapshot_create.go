@@ -16,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // addSnapshot continues the backup at the current state of origin, which has lost some of the records before it.
@@ -122,18 +123,8 @@ func (s *Snapshot) completeFiles(ctx context.Context, directory string, state *s
 	if s.LostSegments, err = copySegments(ctx, directory, index.Segments, fetch); err != nil {
 		return err
 	}
-	for _, study := range state.ListStudies() {
-		for number := range study.GetHeadVersion() + 1 {
-			if err := readUnlessLost(directory, state, func() error {
-				versions, err := state.ListVersions(study.GetId(), number, 1)
-				for _, version := range versions {
-					index.Models = append(index.Models, indexedModel{study.GetId(), number, version.GetModelHash(), version.GetPublishTimeMs()})
-				}
-				return err
-			}); err != nil {
-				return err
-			}
-		}
+	if index.Models, err = listSnapshotModels(directory, state); err != nil {
+		return err
 	}
 	data, err := json.Marshal(index)
 	if s.Position = head.Position; err == nil {
@@ -142,15 +133,60 @@ func (s *Snapshot) completeFiles(ctx context.Context, directory string, state *s
 	return err
 }
 
-// recoverSegments copies the segments that earlier sources lacked.
-func (m *Manifest) recoverSegments(ctx context.Context, directory string, fetch segmentSource) error {
-	if m.CountLostSegments() == 0 {
-		return nil
+// listSnapshotModels returns the model of each version whose row or record state has.
+func listSnapshotModels(directory string, state *statemachine.Ledger) (models []indexedModel, err error) {
+	lacksRow := make(map[versionKey]bool)
+	for _, study := range state.ListStudies() {
+		for number := uint64(0); err == nil && number <= study.GetHeadVersion(); number++ {
+			lacksRow[versionKey{study.GetId(), number}] = true
+			err = readUnlessLost(directory, state, func() error {
+				versions, err := state.ListVersions(study.GetId(), number, 1)
+				for _, version := range versions {
+					models = append(models, indexedModel{study.GetId(), number, version.GetModelHash(), version.GetPublishTimeMs()})
+					delete(lacksRow, versionKey{study.GetId(), number})
+				}
+				return err
+			})
+		}
 	}
-	if lost, err := copySegments(ctx, directory, m.Snapshot.LostSegments, fetch); err != nil || len(lost) == m.CountLostSegments() {
-		return err
+	for position := uint64(1); err == nil && len(lacksRow) > 0 && position <= state.GetState().Position; position++ {
+		err = readUnlessLost(directory, state, func() error {
+			records, err := state.ListRecords(position-1, position, bufferBytes)
+			if err != nil {
+				return err
+			}
+			for _, model := range appendModelReference(nil, records[0]) {
+				if key := (versionKey{model.studyID, model.version}); lacksRow[key] {
+					models = append(models, indexedModel{model.studyID, model.version, model.hash[:], model.publishTimeMs})
+					delete(lacksRow, key)
+				}
+			}
+			return nil
+		})
+	}
+	return models, err
+}
+
+// recoverSegments copies the segments that earlier sources lacked. It replaces m.Snapshot if it finds one.
+func (m *Manifest) recoverSegments(ctx context.Context, directory string, fetch segmentSource) (err error) {
+	m.Snapshot, err = m.Snapshot.recoverSegments(ctx, directory, m.Cluster.ID, fetch)
+	return err
+}
+
+// recoverSegments returns s, which may be nil, unless it or a previous snapshot gains a segment.
+func (s *Snapshot) recoverSegments(ctx context.Context, directory string, cluster protocol.ClusterID, fetch segmentSource) (*Snapshot, error) {
+	if s == nil || len(s.LostSegments) == 0 {
+		return s, nil
+	}
+	lost, err := copySegments(ctx, directory, s.LostSegments, fetch)
+	if err != nil {
+		return s, err
+	}
+	previous, err := s.Previous.recoverSegments(ctx, directory, cluster, fetch)
+	if err != nil || previous == s.Previous && len(lost) == len(s.LostSegments) {
+		return s, err
 	}
 	// A segment of versions names further models.
-	m.Snapshot = &Snapshot{StateHash: m.Snapshot.StateHash, Previous: m.Snapshot.Previous}
-	return runWithState(directory, m.Cluster.ID, func(state *statemachine.Ledger) error { return m.Snapshot.completeFiles(ctx, directory, state, fetch) })
+	s = &Snapshot{StateHash: s.StateHash, Previous: previous}
+	return s, runWithState(directory, cluster, func(state *statemachine.Ledger) error { return s.completeFiles(ctx, directory, state, fetch) })
 }

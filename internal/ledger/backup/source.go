@@ -66,6 +66,9 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 		if models, err = m.rescanRecords(ctx, directory, startStage); err != nil {
 			return err
 		}
+		if err := m.newCandidateStore(directory, models).resolveCandidates(); err != nil {
+			return err
+		}
 		// VerifyFiles checks the content of the others.
 		models = slices.DeleteFunc(models, func(model modelReference) bool {
 			_, err := os.Stat(getModelPath(directory, model.hash))
@@ -111,7 +114,10 @@ func (s clusterSource) exportState(ctx context.Context, path string) error {
 
 func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error) {
 	var data bytes.Buffer
-	wasLost := s.manifest.Snapshot != nil && slices.Contains(s.manifest.Snapshot.LostSegments, reference)
+	wasLost := false
+	for snapshot := s.manifest.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
+		wasLost = wasLost || slices.Contains(snapshot.LostSegments, reference)
+	}
 	err := s.callServers(ctx, wasLost, fs.ErrNotExist, func(attempts client.CallOption) error {
 		return s.auditor.ExportSnapshot(ctx, reference.Hash[:], func(download func(io.Writer) error) error {
 			data.Reset()

@@ -28,7 +28,7 @@ func (s *store) runAuditIndexer(logger *slog.Logger) {
 		return found, err
 	}
 	for {
-		position := s.head.Load().Position
+		startTime := time.Now()
 		for _, entry := range s.head.Load().studies {
 			id, blockCount := entry.study.Id, entry.study.HeadVersion/auditindex.BlockSize
 			if blockCount == blockCounts[id] {
@@ -51,7 +51,7 @@ func (s *store) runAuditIndexer(logger *slog.Logger) {
 		if found && err == nil {
 			s.wakeAuditIndexer()
 		} else {
-			s.archiverPosition.Store(position)
+			s.lastArchivalPass.Store(&archivalPass{startTime, err})
 		}
 		select {
 		case <-s.indexSignal:
@@ -61,12 +61,21 @@ func (s *store) runAuditIndexer(logger *slog.Logger) {
 	}
 }
 
-// AwaitArchival returns once each segment that is due is written, or has failed. The ledger must have no other user.
+type archivalPass struct {
+	startTime time.Time
+	err       error
+}
+
+// AwaitArchival returns once each segment that is due is written, or with the error of one that is not.
+// Ledger time alone makes records due, which does not wake the archiver.
 func (l *Ledger) AwaitArchival(ctx context.Context) (err error) {
-	const pollInterval = 10 * time.Millisecond
-	for s := l.current.Load(); err == nil && s.archiverPosition.Load() < l.GetState().Position; {
-		s.wakeAuditIndexer()
-		err = errors.Join(timeutil.Sleep(ctx, pollInterval), s.getFailure())
+	const pollInterval = 2 * time.Millisecond
+	for callTime := time.Now(); err == nil; {
+		l.current.Load().wakeAuditIndexer()
+		err = errors.Join(timeutil.Sleep(ctx, pollInterval), l.current.Load().getFailure())
+		if pass := l.current.Load().lastArchivalPass.Load(); pass != nil && pass.startTime.After(callTime) {
+			return pass.err
+		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
@@ -12,9 +13,13 @@ import (
 // SalvageHistory gives the ledger what an earlier state of it has of the segments in lost: those that are complete
 // there, and the rows of the others. Neither ledger may have another user, and earlier must then be discarded.
 func (l *Ledger) SalvageHistory(ctx context.Context, earlier *Ledger, lost []segment.Reference) error {
-	err := earlier.AwaitArchival(ctx)
+	// The replay may archive rows of earlier, so they are copied before it too.
+	err := l.copyLostRows(ctx, earlier)
 	if err == nil {
-		err = l.current.Load().db.CopyLostRows(earlier.current.Load().db)
+		err = earlier.replayAvailableRecords(ctx, l)
+	}
+	if err == nil {
+		err = l.copyLostRows(ctx, earlier)
 	}
 	if err == nil {
 		err = earlier.ArchiveCompleteSegments(ctx)
@@ -26,6 +31,26 @@ func (l *Ledger) SalvageHistory(ctx context.Context, earlier *Ledger, lost []seg
 		}
 	}
 	return err
+}
+
+func (l *Ledger) copyLostRows(ctx context.Context, earlier *Ledger) error {
+	if err := earlier.AwaitArchival(ctx); err != nil {
+		return err
+	}
+	return l.current.Load().db.CopyLostRows(earlier.current.Load().db)
+}
+
+// replayAvailableRecords continues the ledger up to the first record that later has lost.
+func (l *Ledger) replayAvailableRecords(ctx context.Context, later *Ledger) error {
+	for maxBytes := 256 << 10; maxBytes > 0 && l.GetState().Position < later.GetState().Position; {
+		records, err := later.ListRecords(l.GetState().Position, later.GetState().Position, maxBytes)
+		if _, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
+			maxBytes /= 2
+		} else if err := cmp.Or(err, context.Cause(ctx), l.ReplayRecords(records)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ArchiveCompleteSegments is AwaitArchival that also writes the segments that are not yet due. Only its segments may be read afterwards.

@@ -53,8 +53,8 @@ type store struct {
 	references sync.WaitGroup
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
-	// archiverPosition is the last position at which no segment was due.
-	archiverPosition atomic.Uint64
+	// lastArchivalPass is the last one that wrote no segment.
+	lastArchivalPass atomic.Pointer[archivalPass]
 
 	patientCount atomic.Int64
 	readCaches   reader.Caches
