@@ -4,7 +4,7 @@
 - **Found by:** an independent tester, a model.
 - **Symptom:** The command ended with `data_loss` at one patient, in every run. The replaced keys and closed accounts that followed in its file could grant.
 - **Cause:** It read each patient's whole consent history, to skip the changes that the backup had.
-- **Fix:** If that history is lost, it repeats the change. A request ID from the cluster and the patient makes the ledger disable the key only once.
+- **Fix:** That read [no longer needs a lost record](lost-record-blocks-recovery-code.md). A replacement whose record is unavailable is repeated.
   The test also showed that a repetition disabled a new key if the previous cluster's clocks had been ahead. Any replacement after the last restore now counts.
 - **Test:** `TestReapplyNeedsNoLostRecord` failed without the fix.
-- **Cost:** Such a patient's key is disabled even if the backup had the replacement, and every run lists such a closure again.
+- **Cost:** Such a patient's key is disabled even if the backup had the replacement.

@@ -3,14 +3,12 @@ package patient
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -88,10 +86,7 @@ FILE is by default ` + accountLogName + ` in the cluster directory, to which 'in
 // reapplyChange does nothing if the ledger has the change or a later one of its kind.
 // A patient who was not in the backup has no revived key, but the ID of a closed account could enroll again.
 func (r *reapplicationRecord) reapplyChange(ctx context.Context, exchange *client.Client, change accountChange) error {
-	audit, err := fetchConsentHistory(ctx, exchange, change.PatientID)
-	if errors.Is(err, errHistoryLost) {
-		return r.reapplyWithoutHistory(ctx, exchange, change)
-	}
+	audit, err := exchange.GetConsentHistory(ctx, change.PatientID)
 	var restorePosition uint64
 	for _, revocation := range audit.GetRevocations() {
 		if isRestore(revocation) {
@@ -120,48 +115,6 @@ func (r *reapplicationRecord) reapplyChange(ctx context.Context, exchange *clien
 		if _, err = exchange.DisablePatientKey(ctx, change.PatientID); err == nil {
 			r.Disabled = append(r.Disabled, change.PatientID)
 		}
-	}
-	return err
-}
-
-var errHistoryLost = errors.New("a record of the patient is lost")
-
-// fetchConsentHistory returns errHistoryLost as soon as a replica reports that no source has a record.
-func fetchConsentHistory(ctx context.Context, exchange *client.Client, id protocol.PatientID) (*fedfencev1.GetAuditResponse, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	audit, err := exchange.GetConsentHistory(ctx, id, client.Observe(func(attempt client.Attempt) {
-		if connect.CodeOf(attempt.Err) == connect.CodeDataLoss {
-			cancel(errHistoryLost)
-		}
-	}))
-	if errors.Is(context.Cause(ctx), errHistoryLost) {
-		return nil, errHistoryLost
-	}
-	return audit, err
-}
-
-// reapplyWithoutHistory cannot tell whether the backup had the change, so it repeats it, once in each restored cluster.
-func (r *reapplicationRecord) reapplyWithoutHistory(ctx context.Context, exchange *client.Client, change accountChange) error {
-	cluster := exchange.Cluster()
-	if len(cluster.PreviousIDs) == 0 {
-		return nil
-	}
-	if change.IsClosure {
-		_, err := exchange.CloseAccount(ctx, change.PatientID)
-		if err == nil {
-			r.Closed = append(r.Closed, change.PatientID)
-		}
-		return err
-	}
-	info, err := exchange.GetClusterInfo(ctx)
-	if err != nil {
-		return err
-	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "fedfence reapplied key replacement %v %v", cluster.ID, change.PatientID))
-	receipt, err := exchange.DisablePatientKeyOnce(ctx, change.PatientID, protocol.ID(digest[:]))
-	if err == nil && receipt.GetTimeMs() >= info.GetTimeMs() && !slices.Contains(r.Disabled, change.PatientID) {
-		r.Disabled = append(r.Disabled, change.PatientID)
 	}
 	return err
 }
