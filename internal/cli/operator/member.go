@@ -80,8 +80,10 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		detail = cmp.Or(status.GetRecoveryState(), "rejoining as a learner")
 	case len(status.GetDivergedMembers()) > 0:
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
+	case status.GetStalled():
+		detail = describeDelay(status)
 	case checked == nil:
-		role, detail = "no_leader", "it cannot complete a linearizable read"
+		role, detail = "no_leader", "it cannot complete a linearizable read or a write"
 	case protocol.IsGateway(member.GetName()):
 		role = gatewayRole
 	case !archive.HasAllHistory(status):

@@ -46,6 +46,7 @@ type replicaRecord struct {
 	Detail            command.UserText `json:"detail"`
 	ClusterVersion    uint32           `json:"cluster_version"`
 	MaxClusterVersion uint32           `json:"max_cluster_version"`
+	isStalled         bool
 }
 
 type aggregatorRecord struct {
@@ -61,7 +62,7 @@ func NewStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the state of every ledger replica and aggregator",
 		Long: `Show the state of every ledger replica and aggregator. The exit status is 0 only if a ledger
-majority answers, and every replica confirms that it votes, has the same records, and has its copy of all history.`,
+majority answers, and every replica confirms that it votes, applies writes, has the same records, and has its copy of all history.`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
@@ -74,6 +75,8 @@ majority answers, and every replica confirms that it votes, has the same records
 					err = errors.New("no ledger majority answered, so consent cannot change and no version can be published")
 				case slices.ContainsFunc(record.Ledgers, func(r replicaRecord) bool { return r.State == "diverged" }):
 					err = errors.New("the records of the replicas differ: 'fedfence member list' names them")
+				case slices.ContainsFunc(record.Ledgers, func(r replicaRecord) bool { return r.isStalled && !protocol.IsGateway(string(r.Name)) }):
+					err = errors.New("a replica applies no writes, so stop no other")
 				case len(record.unrecoveredNames) > 0:
 					err = fmt.Errorf("history lacks its full number of copies, so replace no other disk. Not recovered: %s", command.UserText(strings.Join(record.unrecoveredNames, ", ")))
 				}
@@ -124,7 +127,7 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 	status, err := getSettledStatus(ctx, exchange, server.Name)
 	record := replicaRecord{
 		Name: command.UserText(server.Name), Address: command.UserText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
-		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()),
+		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()), isStalled: status.GetStalled(),
 	}
 	if err == nil {
 		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)

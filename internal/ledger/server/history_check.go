@@ -91,10 +91,13 @@ func (s *server) retryLostHistory(ctx context.Context) {
 
 func (s historyService) CheckHistory(ctx context.Context, request *fedfencev1.CheckHistoryRequest) (*fedfencev1.CheckHistoryResponse, error) {
 	var minCheckTime time.Time
+	awaitWrites := s.awaitBarrier
 	if request.MaxCheckAgeMs != nil {
 		minCheckTime = time.Now().Add(-time.Duration(request.GetMaxCheckAgeMs()) * time.Millisecond)
+		// In an idle cluster a barrier needs no disk, so only a new entry shows that this replica's is not stalled.
+		awaitWrites = s.awaitNewEntry
 	}
-	if err := s.awaitBarrier(ctx); err != nil {
+	if err := awaitWrites(ctx); err != nil {
 		return nil, err
 	}
 	// Later versions do not count, or a replica that is always one version behind would never be complete.
@@ -107,6 +110,13 @@ func (s historyService) CheckHistory(ctx context.Context, request *fedfencev1.Ch
 			return &fedfencev1.CheckHistoryResponse{Status: status}, nil
 		}
 	}
+}
+
+func (s *server) awaitNewEntry(ctx context.Context) error {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return err
+	}
+	return s.majority.runWhileReachable(ctx, s.replica.CommitTime)
 }
 
 // checkRemoval refuses to remove a member whose history the other voters may still need.

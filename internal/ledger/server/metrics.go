@@ -35,7 +35,8 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		})
 	}
 	// The replica registers its own gauges for leadership, recovery and position.
-	addBooleanGauge("has_quorum", "1 while this replica serves and has a leader. A leader without a majority steps down.", s.hasLeader)
+	addBooleanGauge("has_quorum", "1 while this replica serves, has a leader and applies pending writes. A leader without a majority steps down.",
+		func() bool { return hasQuorum(s.replica.GetStatus()) })
 	addBooleanGauge("object_store_failing", "1 if an upload or a check of an object failed in the last pass.", s.isObjectStoreFailing.Load)
 	addGauge("active_requests", "Control API calls and streams in progress.", func() float64 { return float64(s.activeCount.Load()) })
 	addGauge("disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
@@ -80,4 +81,8 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 			Name: "rate_limited_requests_total", Help: "Consent requests whose patient exceeded the write rate limit.",
 		}),
 	}
+}
+
+func hasQuorum(status *fedfencev1.ReplicaStatus) bool {
+	return status.GetServing() && status.GetLeader() != "" && !status.GetStalled()
 }
