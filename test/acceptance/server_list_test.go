@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -61,7 +62,12 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	member, original := e.addMember(protocol.Ed25519), e.Description
 	e.resumeStudy()
 	options := client.Options{ServerListPath: filepath.Join(t.TempDir(), "servers")}
-	website, err := portal.New(original)
+	portalListPath, installedDirectory, backupDirectory := filepath.Join(t.TempDir(), "servers"), t.TempDir(), t.TempDir()
+	require.NoError(t, jsonfile.WriteValue(provision.GetClusterPath(installedDirectory), original, 0o600))
+	runBackup := func() {
+		clustertest.RequireJSON[struct{}](t, installedDirectory, "backup", backupDirectory, "--credential", filepath.Join(e.Directory, "credentials", "auditor.pem"))
+	}
+	website, err := portal.New(original, portalListPath)
 	require.NoError(t, err)
 	defer website.Close()
 	isPortalHealthy := func() bool {
@@ -73,6 +79,12 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	e.moveServers(original.Ledgers[1], original.Ledgers[2], original.Aggregators[0])
 	e.waitForServerList(clustertest.NewClient(t, original, options))
 	e.WaitUntil("the portal reaches the unmoved replica", isPortalHealthy)
+	e.WaitUntil("the portal and the backup have stored the list", func() bool {
+		runBackup()
+		_, backupErr := os.Stat(filepath.Join(backupDirectory, "servers"))
+		_, portalErr := os.Stat(portalListPath)
+		return isPortalHealthy() && backupErr == nil && portalErr == nil
+	})
 
 	// A device that knows no running aggregator asks the ledger.
 	device := clustertest.NewClient(t, original, client.Options{}).NewDevice(member.key)
@@ -85,6 +97,11 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	e.moveServers(original.Ledgers[0])
 	e.waitForServerList(clustertest.NewClient(t, original, options))
 	e.WaitUntil("the portal reaches a moved replica", isPortalHealthy)
+	website, err = portal.New(original, portalListPath)
+	require.NoError(t, err)
+	defer website.Close()
+	e.WaitUntil("a restarted portal reaches a moved replica", isPortalHealthy)
+	runBackup()
 }
 
 func TestDeviceLearnsServersFromItsCheckIn(t *testing.T) {

@@ -53,22 +53,31 @@ func RunWithCredential(cmd *cobra.Command, credentialPath string, run func(conte
 	if err != nil {
 		return err
 	}
-	return runWithServers(cmd, description, credentialPath, run)
+	return runWithServers(cmd, description, credentialPath, "", run)
 }
 
 // RunWithCluster is RunWithClient with description in place of the cluster file.
 func RunWithCluster(cmd *cobra.Command, description *protocol.Cluster, role pki.Role, run func(context.Context, *client.Client) error) error {
-	return runWithServers(cmd, description, getCredentialPath(cmd, role), run)
+	return runWithServers(cmd, description, getCredentialPath(cmd, role), "", run)
 }
 
-func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentialPath string, run func(context.Context, *client.Client) error) error {
+// RunWithServerList is RunWithClient with that client.Options.ServerListPath.
+func RunWithServerList(cmd *cobra.Command, role pki.Role, serverListPath string, run func(context.Context, *client.Client) error) error {
+	description, err := LoadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	return runWithServers(cmd, description, getCredentialPath(cmd, role), serverListPath, run)
+}
+
+func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentialPath, serverListPath string, run func(context.Context, *client.Client) error) error {
 	timeout, err := GetRetryTimeout(cmd)
 	if err != nil {
 		return err
 	}
 	ctx, observeAttempt, cancel := limitRetries(cmd.Context(), timeout)
 	defer cancel(nil)
-	options := client.Options{Connections: client.Pooled, Observer: observeAttempt, WriteWaitTimeout: timeout}
+	options := client.Options{Connections: client.Pooled, Observer: observeAttempt, WriteWaitTimeout: timeout, ServerListPath: serverListPath}
 	if credentialPath != "" {
 		credential, err := LoadCredentialFile(cmd, credentialPath)
 		if errors.Is(err, fs.ErrNotExist) && cmd.Flags().Lookup(CredentialFlag) != nil && !cmd.Flags().Changed(CredentialFlag) {

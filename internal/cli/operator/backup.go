@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,7 @@ the same DIRECTORY adds only what is new. A backup links patients to studies, an
 the object store's encryption keys: it needs the auditor's credential, and must be kept private.`,
 		Args: command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			return command.RunWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
+			return command.RunWithServerList(cmd, pki.RoleAuditor, filepath.Join(arguments[0], "servers"), func(ctx context.Context, auditor *client.Client) error {
 				return runBackupStages(cmd, "Backed up", func(startStage backup.StartStage) (*backup.Manifest, error) {
 					manifest, err := backup.UpdateDirectory(ctx, arguments[0], auditor, startStage)
 					if err != nil {

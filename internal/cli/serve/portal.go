@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -22,8 +24,9 @@ func NewPortalCommand() *cobra.Command {
 		Use:   "portal",
 		Short: "Serve the patient portal",
 		Long: `Serve the web page on which patients enroll, grant, revoke and read their audit.
-The server has no state and needs only cluster.json. Browsers keep a patient's key
-per origin, so give all portal servers one DNS name and never change it.
+The server needs only cluster.json, and keeps the addresses of moved replicas in the user's
+cache directory. Browsers keep a patient's key per origin, so give all portal servers
+one DNS name and never change it.
 
 Without a certificate it serves plain HTTP, and only on a loopback address: for
 this machine, or behind a reverse proxy that terminates TLS.`,
@@ -61,11 +64,24 @@ func runPortal(cmd *cobra.Command, address, certificatePath, keyPath string) err
 		return fmt.Errorf("start portal: %w", err)
 	}
 	slog.Info("portal is listening", "address", listener.Addr().String(), "tls", tlsConfig != nil)
-	return servePortal(cmd.Context(), description, listener, tlsConfig)
+	return servePortal(cmd.Context(), description, prepareServerListPath(description.ID), listener, tlsConfig)
 }
 
-func servePortal(ctx context.Context, description *protocol.Cluster, listener net.Listener, tlsConfig *tls.Config) error {
-	handler, err := portal.New(description)
+// prepareServerListPath returns "" if the user has no cache directory.
+func prepareServerListPath(cluster protocol.ClusterID) string {
+	directory, err := os.UserCacheDir()
+	if directory = filepath.Join(directory, "fedfence-portal"); err == nil {
+		err = os.MkdirAll(directory, 0o700)
+	}
+	if err != nil {
+		slog.Warn("a restart will forget the addresses of moved replicas: set XDG_CACHE_HOME to a writable directory", "error", err)
+		return ""
+	}
+	return filepath.Join(directory, cluster.String()+".servers")
+}
+
+func servePortal(ctx context.Context, description *protocol.Cluster, serverListPath string, listener net.Listener, tlsConfig *tls.Config) error {
+	handler, err := portal.New(description, serverListPath)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

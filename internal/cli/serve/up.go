@@ -73,7 +73,7 @@ func serveLocalPortal(cmd *cobra.Command, running *localcluster.Cluster) error {
 	}
 	ctx, cancel := running.CancelOnFailure(cmd.Context())
 	defer cancel()
-	return servePortal(ctx, running.Description, listener, nil)
+	return servePortal(ctx, running.Description, "", listener, nil)
 }
 
 // checkNodeCounts refuses count flags that an existing cluster would ignore.

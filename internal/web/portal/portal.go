@@ -1,7 +1,7 @@
 // Package portal serves the patient portal: its static files, and a relay from
 // the browser to the ledger replicas, whose private CA no browser trusts.
 //
-// The server has no state and no credential. It relays only public procedures,
+// The server has no credential, and stores only the list of servers. It relays only public procedures,
 // which the patient's signature or enrollment code authorizes at the ledger.
 package portal
 
@@ -26,8 +26,8 @@ type Portal struct {
 	healthChecks           singleflight.Group
 }
 
-// New returns the portal of cluster. It opens no connection.
-func New(cluster *protocol.Cluster) (*Portal, error) {
+// New returns the portal of cluster. It opens no connection. serverListPath is that of client.Options.
+func New(cluster *protocol.Cluster, serverListPath string) (*Portal, error) {
 	mux := http.NewServeMux()
 	err := registerRelease(mux)
 	if err != nil {
@@ -38,7 +38,7 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 		target.responseMemory = admission.NewBudget(maxBufferedBytes)
 		target.requestLimit = web.NewClientLimit(ownCallCount, sharedRequestCount)
 		target.callLimit = web.NewClientLimit(ownCallCount, sharedCallCount)
-		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled, MaxPooledConnections: 2 * sharedCallCount}); err != nil {
+		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled, MaxPooledConnections: 2 * sharedCallCount, ServerListPath: serverListPath}); err != nil {
 			return nil, err
 		}
 	}

@@ -25,7 +25,7 @@ import (
 
 // newRequestSender returns a function that calls the portal of a cluster whose nodes do not run.
 func newRequestSender(t *testing.T) func(method, path, body string) *httptest.ResponseRecorder {
-	handler, err := New(nodetest.NewCluster(t, 1, 1).Description)
+	handler, err := New(nodetest.NewCluster(t, 1, 1).Description, "")
 	require.NoError(t, err)
 	t.Cleanup(handler.Close)
 	return func(method, path, body string) *httptest.ResponseRecorder {
@@ -80,7 +80,7 @@ func TestUnreadResponseYieldsItsMemory(t *testing.T) {
 func TestWaitingCallsOfOneAddressDoNotDelayAnother(t *testing.T) {
 	description := nodetest.NewCluster(t, 1, 1).Description
 	synctest.Test(t, func(t *testing.T) {
-		handler, err := New(description)
+		handler, err := New(description, "")
 		require.NoError(t, err)
 		defer handler.Close()
 		ctx, cancel := context.WithCancel(t.Context())
