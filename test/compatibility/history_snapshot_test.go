@@ -16,6 +16,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // deleteSegments deletes the segment files whose names begin with one of digits.
@@ -131,4 +132,17 @@ func TestSnapshotGetsEvictedSegmentsAndItsLostOneFromTheBucket(t *testing.T) {
 	f.restoreAgain()
 	f.waitForOutput(true, "", "status")
 	f.requireVersion2Studies()
+}
+
+func TestBackupHasTheModelsOfALostSegmentOfVersions(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	f.waitForMetric(f.startRestoredCluster(1), "ledger-0", "fedfence_ledger_segments", 36)
+	// The key of a segment's first entry follows its format line, and has the table in its fourth byte.
+	paths := slices.DeleteFunc(f.listPaths("restored/nodes/ledger-0/data/state/segments/"+strings.Repeat("?", 64)), func(path string) bool {
+		_, index, _ := bytes.Cut(f.readFile(path), []byte("\n"))
+		return !bytes.HasPrefix(index, []byte{0, 0, 0, byte(schema.VersionTable)})
+	})
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // getBlock returns the number, from 1, of the block that has a version above 0.
@@ -65,4 +67,18 @@ func (d *Database) InheritModelSegments(previous *Database, studyID uint32) erro
 		}
 	}
 	return nil
+}
+
+// ReadVersionRecord returns the record that created a version of an archived block. It needs no segment of versions.
+func (d *Database) ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error) {
+	reference, err := series{manifestSegment, studyID}.readReference(d, getBlock(version))
+	if err != nil {
+		return nil, err
+	}
+	data, err := d.segments.ReadSegment(reference)
+	if err != nil {
+		return nil, err
+	}
+	// The records are in position order, before the tiles.
+	return schema.RecordRow(segment.SplitValues(data)[(version-1)%auditindex.BlockSize]).ParseRecord()
 }

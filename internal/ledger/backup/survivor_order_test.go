@@ -17,6 +17,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -28,6 +29,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -44,7 +46,8 @@ func generateModel(version uint64) []byte {
 	if version%auditindex.BlockSize != 0 && version < generatedRoundCount-3 {
 		version = 1
 	}
-	return fmt.Append(nil, "model ", version)
+	model, _ := tensor.BuildModel([]tensor.Tensor{{Name: "weight"}}, []float32{float32(version)}, nil)
+	return model
 }
 
 func hashGeneratedModel(version uint64) []byte { return new(sha256.Sum256(generateModel(version)))[:] }
@@ -88,6 +91,16 @@ func generateLog(t *testing.T, cluster protocol.ClusterID) (entries []statemachi
 		}}})
 	}
 	return entries
+}
+
+// formatRoundPath names the candidate of round that has the generated model of version.
+func formatRoundPath(round, version uint64) string {
+	return fmt.Sprintf("studies/1/0/%d/%d-%x", round/256, round, hashGeneratedModel(version))
+}
+
+func writeModelFile(t *testing.T, config *node.Config, relativePath string, data []byte) {
+	path := filepath.Join(config.DataDirectory, node.ModelDirectoryName, relativePath)
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, data, fileMode)))
 }
 
 // generatedSurvivor has staged the model of openRound, and lacks its publication.
@@ -145,8 +158,7 @@ func (s generatedSurvivor) writeReplica(t *testing.T, config *node.Config, entri
 	}
 	for round := archivedVersion + 1; round <= s.openRound; round++ {
 		if hash := fmt.Sprintf("%x", hashGeneratedModel(round)); !s.isLost() {
-			path := filepath.Join(config.DataDirectory, node.ModelDirectoryName, fmt.Sprintf("studies/1/0/%d/%d-%s", round/256, round, hash))
-			require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, generateModel(round), fileMode)))
+			writeModelFile(t, config, formatRoundPath(round, round), generateModel(round))
 			modelHashes = append(modelHashes, hash)
 		}
 	}
@@ -240,4 +252,30 @@ func TestBackupFailsWithoutAnyFileOfItsSnapshot(t *testing.T) {
 		require.ErrorContains(t, err, path)
 		require.NoError(t, os.Rename(path+".moved", path))
 	}
+}
+
+func TestStagedDerivationAndInitialModelWaitForTheirRecords(t *testing.T) {
+	const round = generatedRoundCount - 1
+	cluster, directory := nodetest.NewCluster(t, 3, 1), t.TempDir()
+	entries := generateLog(t, cluster.Description.ID)
+	testLog{"-", []uint64{2}, 0}.writeReplica(t, cluster.Ledgers[0], nil)
+	for index, config := range cluster.Ledgers[1:] {
+		generatedSurvivor{round + uint64(index), 0, func() bool { return true }}.writeReplica(t, config, entries)
+	}
+	derivation, err := proto.Marshal(&fedfencev1.ModelDerivation{TotalWeight: 1, TermHashes: [][]byte{{0}}, LastTerm: tensor.Sum{tensor.MaxQuantized}.PackValues()})
+	require.NoError(t, err)
+	writeModelFile(t, cluster.Ledgers[0], fmt.Sprintf("initial/00-%x", hashGeneratedModel(0)), generateModel(0))
+	writeModelFile(t, cluster.Ledgers[1], formatRoundPath(round-1, round-1), generateModel(round-1))
+	writeModelFile(t, cluster.Ledgers[1], formatRoundPath(round, round)+"-00.derivation1", derivation)
+	writeModelFile(t, cluster.Ledgers[1], formatRoundPath(round, 2*round), generateModel(2*round))
+	for _, config := range cluster.Ledgers {
+		_, err := ExtendFromReplica(t.Context(), directory, config, ignoreStage)
+		require.NoError(t, err)
+	}
+	for _, version := range []uint64{0, round} {
+		require.FileExists(t, getModelPath(directory, protocol.Hash(hashGeneratedModel(version))), version)
+	}
+	candidates, err := os.ReadDir(filepath.Join(directory, "candidates"))
+	require.NoError(t, err)
+	require.Empty(t, candidates, "the unpublished candidate is deleted")
 }

@@ -23,6 +23,7 @@ type Archive interface {
 	GetModelArchiveRange(studyID uint32) (archivedVersion, archivableVersion uint64)
 	ArchiveModels(studyID uint32, firstVersion uint64, models *[auditindex.BlockSize][]byte, publishTimeMs int64) error
 	ReadArchivedModel(studyID uint32, version uint64) ([]byte, error)
+	ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error)
 	FlushEntries(ctx context.Context) (uint64, error)
 }
 

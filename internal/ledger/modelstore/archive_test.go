@@ -16,6 +16,8 @@ import (
 
 // fakeArchive has room for one block. A crash loses the reference to it, unless that was flushed.
 type fakeArchive struct {
+	// Archive is nil, because no segment of versions is lost.
+	Archive
 	models                          *[auditindex.BlockSize][]byte
 	archivedVersion, flushedVersion uint64
 }

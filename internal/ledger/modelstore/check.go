@@ -96,7 +96,7 @@ func (s *Store) RetryLostModels(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if model, err := s.getCommittedModel(lost[index].GetStudyId(), lost[index].GetVersion()); err == nil {
+		if model, err := s.getReadableModel(lost[index].GetStudyId(), lost[index].GetVersion()); err == nil {
 			_, _ = s.verifyModel(ctx, model, 0) // After an error, the last complete answer stands.
 		}
 	}

@@ -77,15 +77,38 @@ func (s *Store) listCommittedModels(study *fedfencev1.Study, firstNumber uint64,
 	}
 	models := make([]committedModel, len(versions))
 	for i, version := range versions {
-		path := s.getRoundPath(study.GetId(), version.GetRound(), version.GetModelHash())
-		if version.GetNumber() == 0 {
-			path = s.config.FS.PathJoin(s.getInitialDirectory(), formatInitialName(study.GetName(), version.GetModelHash()))
-		} else if version.SourceVersion != nil {
-			path = s.getRollbackPath(version)
-		}
-		models[i] = committedModel{version, path}
+		models[i] = s.locateModel(study, version)
 	}
 	return models, nil
+}
+
+func (s *Store) locateModel(study *fedfencev1.Study, version *fedfencev1.Version) committedModel {
+	path := s.getRoundPath(study.GetId(), version.GetRound(), version.GetModelHash())
+	if version.GetNumber() == 0 {
+		path = s.config.FS.PathJoin(s.getInitialDirectory(), formatInitialName(study.GetName(), version.GetModelHash()))
+	} else if version.SourceVersion != nil {
+		path = s.getRollbackPath(version)
+	}
+	return committedModel{version, path}
+}
+
+// getReadableModel is getCommittedModel that uses the version's record if its row is in a lost segment.
+// That record may be only in the object store, so maintenance skips such a version.
+func (s *Store) getReadableModel(studyID uint32, number uint64) (committedModel, error) {
+	model, err := s.getCommittedModel(studyID, number)
+	if !s.isLostSegmentError(err) || s.config.Archive == nil {
+		return model, err
+	}
+	record, err := s.config.Archive.ReadVersionRecord(studyID, number)
+	if err != nil {
+		return model, err
+	}
+	publish := record.GetCommand().GetPublish()
+	version := &fedfencev1.Version{StudyId: studyID, Number: number, Round: publish.GetRound(), ModelHash: publish.GetModelHash(), PublishTimeMs: record.GetTimeMs()}
+	if rollback := record.GetCommand().GetRollback(); rollback != nil {
+		version.SourceVersion, version.ModelHash = &rollback.SourceVersion, rollback.GetModelHash()
+	}
+	return s.locateModel(s.findStudy(studyID), version), nil
 }
 
 func (s *Store) isLostSegmentError(err error) bool {

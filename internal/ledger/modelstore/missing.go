@@ -103,7 +103,7 @@ func (s *Store) RetryMissingModels(ctx context.Context) (firstErr error) {
 	for _, study := range s.config.Ledger.ListStudies() {
 		numbers := s.getProgress(study.GetId()).MissingVersions
 		for _, index := range rand.Perm(len(numbers))[:min(len(numbers), retriesPerStudy)] {
-			model, err := s.getCommittedModel(study.GetId(), numbers[index])
+			model, err := s.getReadableModel(study.GetId(), numbers[index])
 			if err == nil {
 				_, err = s.verifyModel(ctx, model, 0)
 			}
@@ -115,7 +115,7 @@ func (s *Store) RetryMissingModels(ctx context.Context) (firstErr error) {
 
 // StoreCommittedModel makes data the local copy of a version's model.
 func (s *Store) StoreCommittedModel(studyID uint32, number uint64, data []byte) error {
-	model, err := s.getCommittedModel(studyID, number)
+	model, err := s.getReadableModel(studyID, number)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (s *Store) readStoredModel(model committedModel) ([]byte, error) {
 
 // ReadLocal returns this replica's copy of a committed model, and never asks a peer.
 func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
-	model, err := s.getCommittedModel(studyID, version)
+	model, err := s.getReadableModel(studyID, version)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
 // ReadModel returns a committed model and its hash, and repairs a missing or corrupt
 // copy from a peer. It returns ErrMissing only if no replica has an intact copy. The caller repairs a missing segment.
 func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
-	model, err := s.getCommittedModel(studyID, version)
+	model, err := s.getReadableModel(studyID, version)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -136,7 +136,7 @@ func (s *Store) IsEvicted(studyID uint32, version uint64) bool {
 
 // ReadObject returns the object store's copy of a committed model.
 func (s *Store) ReadObject(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
-	model, err := s.getCommittedModel(studyID, version)
+	model, err := s.getReadableModel(studyID, version)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,9 @@ func (s modelTransferService) FetchSegment(ctx context.Context, request *fedfenc
 	if len(request.GetHash()) != len(segment.Hash{}) {
 		return nil, rejectRequest(reasonInvalidArgument, "hash has %d bytes, expected %d", len(request.GetHash()), len(segment.Hash{}))
 	}
+	if err := s.awaitArchivalOf(ctx, segment.Hash(request.GetHash())); err != nil {
+		return nil, err
+	}
 	data, err := s.ledger.GetSegmentStore().ReadRange(segment.Hash(request.GetHash()), int64(request.GetOffset()), segmentRangeBytes)
 	if errors.Is(err, fs.ErrNotExist) && s.relaysObjects(request.ObjectStoreId) {
 		data, err = s.objects.ReadObject(ctx, segment.Hash(request.GetHash()))
@@ -38,6 +42,21 @@ func (s modelTransferService) FetchSegment(ctx context.Context, request *fedfenc
 		return nil, err
 	}
 	return &fedfencev1.FetchSegmentResponse{Data: data}, nil
+}
+
+// awaitArchivalOf writes the due segments if hash is not one of this replica's, because its database may still have the rows.
+func (s *server) awaitArchivalOf(ctx context.Context, hash segment.Hash) error {
+	if s.ledger.GetSegmentStore().HasSegment(hash) ||
+		slices.ContainsFunc(s.ledger.ListAllSegments(), func(reference segment.Reference) bool { return reference.Hash == hash }) {
+		return nil
+	}
+	if err := s.awaitBarrier(ctx); err != nil {
+		return err
+	}
+	if err := s.ledger.AwaitArchival(ctx); err != nil && !s.ledger.GetSegmentStore().HasSegment(hash) {
+		return newUnavailableError(fmt.Sprintf("replica may have the rows of segment %v, but has not archived them: %v", hash, err))
+	}
+	return nil
 }
 
 func (s *server) listSegmentPeers() (sources []segment.Source) {

@@ -1,12 +1,16 @@
 package server
 
 import (
+	"bytes"
+	"encoding/hex"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +38,15 @@ const segmentPattern = "state/segments/[0-9a-f]*"
 
 // publishSegment publishes versions until every replica has a segment of manifests and one of models.
 // It returns the first contributor.
-func (c *testCluster) publishSegment() (patient testPatient) {
+func (c *testCluster) publishSegment() testPatient {
+	patient := c.publishUntilSegmentIsDue()
+	for index := range replicaCount {
+		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 2 })
+	}
+	return patient
+}
+
+func (c *testCluster) publishUntilSegmentIsDue() (patient testPatient) {
 	c.createStudy()
 	patient = c.addParticipant()
 	c.openRound()
@@ -47,9 +59,6 @@ func (c *testCluster) publishSegment() (patient testPatient) {
 		require.Nil(c.t, c.commitCommand(&fedfencev1.Command{
 			Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Epoch: 1, Round: round + 1}},
 		}).GetRejection())
-	}
-	for index := range replicaCount {
-		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 2 })
 	}
 	return patient
 }
@@ -166,4 +175,32 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	_, err = c.sendWrite(0, c.addParticipant().signRevocation())
 	require.NoError(t, err)
+}
+
+func TestSegmentIsNotLostWhileAPeerHasItsRows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	// The archival of two replicas fails, and no later entry repeats it.
+	for index := range 2 {
+		require.NoError(t, os.Rename(c.getSegmentDirectory(index), c.getSegmentDirectory(index)+"-moved"))
+		require.NoError(t, os.WriteFile(c.getSegmentDirectory(index), nil, 0o600))
+	}
+	patient := c.publishUntilSegmentIsDue()
+	c.waitUntil(func() bool { return c.getReplicaStatus(2).GetLocalSegmentCount() == 2 })
+	path := slices.DeleteFunc(c.listDataFiles(2, segmentPattern), func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return bytes.Contains(data, c.buildModel(1))
+	})[0]
+	hash, err := hex.DecodeString(filepath.Base(path))
+	require.NoError(t, errors.Join(err, os.Remove(path)))
+	for index := range 2 {
+		_, err = c.connectAs(pki.RoleLedger, index).FetchSegment(c.ctx, &fedfencev1.FetchSegmentRequest{Hash: hash})
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	}
+	for index := range 2 {
+		directory := c.getSegmentDirectory(index)
+		require.NoError(t, errors.Join(os.Symlink(directory+"-moved", directory+"-link"), os.Rename(directory+"-link", directory)))
+	}
+	c.waitUntil(func() bool { return slices.Contains(c.listDataFiles(2, segmentPattern), path) })
+	c.requireOldestHistory(patient)
 }

@@ -53,6 +53,11 @@ func (l *Ledger) ReadArchivedModel(studyID uint32, version uint64) ([]byte, erro
 	return readStore(l, func(s *store) ([]byte, error) { return s.db.ReadModel(studyID, version) })
 }
 
+// ReadVersionRecord calls that method of the current database.
+func (l *Ledger) ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error) {
+	return readStore(l, func(s *store) (*fedfencev1.Record, error) { return s.db.ReadVersionRecord(studyID, version) })
+}
+
 // ListModelSegments maps the hash of each segment of ArchiveModels to its first model.
 func (l *Ledger) ListModelSegments() (map[segment.Hash]*fedfencev1.LostModel, error) {
 	return readStore(l, func(s *store) (map[segment.Hash]*fedfencev1.LostModel, error) {
