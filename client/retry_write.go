@@ -22,9 +22,10 @@ const (
 	// The bound of a write's retry delay is its age divided by writeAgeDivisor, at most maxWriteRetryBound.
 	writeAgeDivisor    = 8
 	maxWriteRetryBound = 2 * time.Second
-	// While a majority is down, the bound is outageRetryBound for each replica that holds the write. Those
-	// commit it when the majority returns, so another attempt matters only if all of them fail too.
-	outageRetryBound = 3 * time.Second
+	// While a majority is down, the bound is outageRetryBound if one replica holds the write, and replicatedRetryBound if more do.
+	// Those commit it when the majority returns. Unless all of them fail too, another attempt only competes with that backlog.
+	outageRetryBound     = 3 * time.Second
+	replicatedRetryBound = 9 * time.Second
 )
 
 // openAttempts are the overlapping attempts of a consent write, at most one per replica.
@@ -65,6 +66,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGatew
 	if hasManyGateways {
 		overdueTime = time.After(r.client.getSlowLinkTimeout())
 	}
+	var retryDeadline time.Time
 	var final *attemptResult
 	for o.rotation.countOpenAttempts() > 0 || (ctx.Err() == nil && r.attemptCount != r.maxAttempts) {
 		var done <-chan struct{}
@@ -92,8 +94,8 @@ func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGatew
 			}
 			r.recordResult(ctx, result)
 			o.isMajorityDown.Store(o.countStoppedVoters() >= o.rotation.majorityCount)
-			if retryTime == nil {
-				retryTime = time.After(o.computeWriteDelay(result.Attempt))
+			if deadline := time.Now().Add(o.computeWriteDelay(result.Attempt)); retryTime == nil || deadline.Before(retryDeadline) {
+				retryTime, retryDeadline = time.After(time.Until(deadline)), deadline
 			}
 		}
 	}
@@ -152,8 +154,10 @@ func (o *openAttempts) countStoppedVoters() (count int) {
 
 func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
 	bound := min(time.Since(o.startTime)/writeAgeDivisor, maxWriteRetryBound)
-	if o.isMajorityDown.Load() {
-		bound = max(bound, time.Duration(o.rotation.countOpenAttempts())*outageRetryBound)
+	if openCount := o.rotation.countOpenAttempts(); o.isMajorityDown.Load() && openCount > 1 && !errors.Is(failed.Err, errAttemptTimeout) {
+		return replicatedRetryBound - rand.N(time.Second)
+	} else if o.isMajorityDown.Load() && openCount == 1 {
+		bound = outageRetryBound
 	}
 	if bound <= firstRetryBound || errors.Is(failed.Err, errAttemptTimeout) {
 		return o.computeDelay(failed)

@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -138,4 +141,38 @@ func TestWriteThatAReplicaHoldsRarelyDialsAStoppedMajority(t *testing.T) {
 	_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy, client.StartAt("ledger-0"))
 	require.ErrorIs(t, err, context.Canceled)
 	require.GreaterOrEqual(t, refusalTimes[2].Sub(refusalTimes[1]), 1500*time.Millisecond)
+}
+
+func TestWriteThatTwoReplicasHoldRedialsSlowlyUntilOneFails(t *testing.T) {
+	const steadyTime, crashTime = 24 * time.Second, 48 * time.Second
+	cluster := *startMockExchange(t).cluster
+	cluster.Ledgers = nil
+	for index := range 5 {
+		cluster.Ledgers = append(cluster.Ledgers, protocol.Server{Name: fmt.Sprint("ledger-", index), Address: fmt.Sprint("ledger.invalid:", 1+index)})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		c, err := client.New(&cluster, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			if address > cluster.Ledgers[1].Address || time.Since(startTime) >= crashTime {
+				return dialStoppedServer()
+			}
+			conn, err := dialSilentServer()
+			time.AfterFunc(crashTime-time.Since(startTime), func() { _ = conn.Close() })
+			return conn, err
+		}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var refusalTimes []time.Duration
+		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy, client.Observe(func(a client.Attempt) {
+			if offset := a.StartTime.Sub(startTime); offset > steadyTime && errors.Is(a.Err, syscall.ECONNREFUSED) {
+				refusalTimes = append(refusalTimes, offset)
+			}
+		}))
+		require.Error(t, err)
+		heldCount, _ := slices.BinarySearch(refusalTimes, crashTime)
+		require.GreaterOrEqual(t, heldCount, 2)
+		require.InDelta(t, 8.5, (refusalTimes[1] - refusalTimes[0]).Seconds(), 0.5)
+		require.LessOrEqual(t, refusalTimes[heldCount], crashTime+2*time.Second)
+	})
 }

@@ -17,6 +17,6 @@
   | After, while the busy loops reduced the share of the voters and of the generator, which lagged by 10 to 21 s | 33, 22, 38 | 48, 40, 53 |
 
   The fix adds no capacity: audits stay slow, and so do writes if the voters are saturated too. Five of the eight runs with it had a round that selected no device in its first half,
-  each with a generator lag above 4 s. None of the four before had one, and their lag was below 1 s. That difference is not explained.
+  each with a generator lag above 4 s. None of the four before had one, and their lag was below 1 s. The generator defers devices while its cores are saturated, and the further attempts raised its CPU time from 18 s to between 17 and 27 s. No run isolates that cause.
 - **Test:** `TestPooledWriteDoesNotWaitForOneServerWhileAnotherHasAFreeConnection`, which fails without the fix.
-- **Cost:** The voters take the gateways' excess, on at most `MaxPooledConnections` from each client.
+- **Cost:** The voters take the gateways' excess, on at most `MaxPooledConnections` from each client. A backlog costs the client up to three attempts per write.

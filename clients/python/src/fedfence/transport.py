@@ -30,8 +30,9 @@ _TIMEOUTS_PER_DIAL_DOUBLING = 16
 # The bound of a write's retry delay is its age divided by _WRITE_AGE_DIVISOR.
 _WRITE_AGE_DIVISOR = 8
 _MAX_WRITE_DELAY_SECONDS = 2.0
-# While a majority is down, the bound for each replica that holds the write and will commit it.
-_OUTAGE_RETRY_BOUND_SECONDS = 3.0
+# While a majority is down, the range of the retry delay if one replica holds the write and will commit it, or several.
+_HELD_RETRY_SECONDS = (1.5, 3.0)
+_REPLICATED_RETRY_SECONDS = (8.0, 9.0)
 # How long calls avoid starting at a server that gave no answer.
 _SERVER_COOLDOWN_SECONDS = 2.0
 _POLL_SECONDS = 0.5
@@ -199,11 +200,13 @@ class ServerGroup:
                 was_refused |= isinstance(result, RetryableError)
                 failure_time = self._record_failure(connection.server, result, errors, 0)
                 bound_seconds = min((time.monotonic() - first_time) / _WRITE_AGE_DIVISOR, _MAX_WRITE_DELAY_SECONDS)
-                is_stopped[connection.server] = isinstance(result, ConnectionRefusedError)
-                if sum(is_stopped.values()) >= rotation.majority_count:
-                    bound_seconds = max(bound_seconds, len(attempts) * _OUTAGE_RETRY_BOUND_SECONDS)
-                if bound_seconds > _FIRST_RETRY_BOUND_SECONDS and not isinstance(result, TimeoutError):
-                    failure_time = time.monotonic() + random.uniform(bound_seconds / 2, bound_seconds)
+                if not connection.server.is_gateway:
+                    is_stopped[connection.server] = isinstance(result, ConnectionRefusedError)
+                delay_range = (bound_seconds / 2, bound_seconds)
+                if attempts and sum(is_stopped.values()) >= rotation.majority_count:
+                    delay_range = _REPLICATED_RETRY_SECONDS if len(attempts) > 1 else _HELD_RETRY_SECONDS
+                if delay_range[1] > _FIRST_RETRY_BOUND_SECONDS and not isinstance(result, TimeoutError):
+                    failure_time = time.monotonic() + random.uniform(*delay_range)
                 retry_time = min(retry_time, failure_time)
         finally:
             for connection in attempts:
