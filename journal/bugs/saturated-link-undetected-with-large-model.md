@@ -8,6 +8,8 @@
   It halves the cohort down to 1.25 times `min_contributors`, and raises it by the slack of the median update. If the smallest cohort fails too, the limit ends, and the next
   needs twice as many failed rounds, up to 8. An aggregator resets a download that outlasts its round.
   - At first one late device of five sufficed, which limited sparse studies in the promise check. A limit now needs four.
+  - At first unacknowledged bytes marked a download as late. A dropout resets its connection before the last acknowledgement, so dropouts limited a study on an idle link,
+    and `TestNoDeviceGetsMoreThanTwoTurnsAhead` failed. Only unsent bytes count now.
   - An earlier fix was undone: 720cd69 and 844e871 refused devices of all studies while the pending downloads seemed too large for the remaining time. That took devices' own
     slow links for the shared one, and cut another study from 100 to 18 devices on an idle link.
 - **Test:** `TestCohortShrinksToASaturatedLinkAndRecovers` and `TestDownloadIsResetWhenItsRoundCloses` fail without the fix.

@@ -19,7 +19,7 @@ func (s *session) watchDownloads(downloads []round.Download) {
 	for _, download := range downloads {
 		remainingTime = max(remainingTime, download.RemainingTime)
 		s.downloadTimers = append(s.downloadTimers, time.AfterFunc(download.RemainingTime/100*lateDownloadPercent, func() {
-			if s.conn.HasUnacknowledgedOutput() {
+			if s.conn.HasUnsentOutput() {
 				download.ReportLate()
 			}
 		}))

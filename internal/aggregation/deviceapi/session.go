@@ -74,7 +74,7 @@ func (s *server) newSession(conn *poller.Conn) poller.Session {
 func (s *session) serveRequests() (err error) {
 	defer func() {
 		if err != nil {
-			s.endDownloads(len(s.downloads) > 0 && !errors.Is(err, errDone) && s.conn.HasUnacknowledgedOutput())
+			s.endDownloads(len(s.downloads) > 0 && !errors.Is(err, errDone) && s.conn.HasUnsentOutput())
 		}
 	}()
 	if s.tls == nil {

@@ -2,17 +2,18 @@ package poller
 
 import "golang.org/x/sys/unix"
 
-// HasUnacknowledgedOutput reports whether the client has not acknowledged all output. Any goroutine may call it.
-func (s *socket) HasUnacknowledgedOutput() bool {
+// HasUnsentOutput reports whether the kernel has not sent all output. Any goroutine may call it.
+// Unacknowledged output would not show a slow link: a client that has read everything may reset before it acknowledges.
+func (s *socket) HasUnsentOutput() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.hasOutputLocked(unix.SIOCOUTQ)
+	return s.hasUnsentOutputLocked()
 }
 
 // ResetIfOutputIsUnsent discards the connection with its output, if the kernel has not sent all of that. Any goroutine may call it.
 func (s *socket) ResetIfOutputIsUnsent() {
 	s.mu.Lock()
-	isUnsent := s.hasOutputLocked(unix.SIOCOUTQNSD)
+	isUnsent := s.hasUnsentOutputLocked()
 	if isUnsent {
 		s.ResetOnClose()
 	}
@@ -22,11 +23,11 @@ func (s *socket) ResetIfOutputIsUnsent() {
 	}
 }
 
-// hasOutputLocked never uses the descriptor of a closed socket, which may belong to another connection.
-func (s *socket) hasOutputLocked(ioctlRequest uint) bool {
+// hasUnsentOutputLocked never uses the descriptor of a closed socket, which may belong to another connection.
+func (s *socket) hasUnsentOutputLocked() bool {
 	if s.isClosed.Load() {
 		return false
 	}
-	byteCount, err := unix.IoctlGetUint32(s.descriptor, ioctlRequest)
+	byteCount, err := unix.IoctlGetUint32(s.descriptor, unix.SIOCOUTQNSD)
 	return err == nil && byteCount > 0
 }

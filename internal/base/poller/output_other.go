@@ -2,8 +2,8 @@
 
 package poller
 
-// HasUnacknowledgedOutput is always false, because only Linux reports a socket's output queue.
-func (*socket) HasUnacknowledgedOutput() bool { return false }
+// HasUnsentOutput is always false, because only Linux reports a socket's output queue.
+func (*socket) HasUnsentOutput() bool { return false }
 
 // ResetIfOutputIsUnsent does nothing, for the same reason.
 func (*socket) ResetIfOutputIsUnsent() {}
