@@ -22,7 +22,7 @@ type KnownMembers struct {
 	AppliedIndex   uint64   `json:"applied_index,omitempty"`
 	// AddedNames are the ledgers that were provisioned since the replica last served. They may have become members.
 	AddedNames []string `json:"added_names,omitempty"`
-	// Incarnation is the replica's when `member add` last ran, wherever the replica served. A directory with a lower one is superseded.
+	// Incarnation is the replica's when `member add` last ran, wherever the replica served. A directory that never had it is superseded.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 

@@ -34,7 +34,7 @@ before NAME votes.`,
 				} else {
 					return fmt.Errorf("the cluster file has no ledger %q, so ADDRESS is required", member.Name)
 				}
-				if err := recordIncarnations(ctx, command.GetClusterDirectory(cmd), exchange); err != nil {
+				if err := recordIncarnations(ctx, command.GetClusterDirectory(cmd), exchange, member.Name); err != nil {
 					return err
 				}
 				if err := exchange.AddMember(ctx, member.Name, member.Address); err != nil {
@@ -46,8 +46,8 @@ before NAME votes.`,
 	}
 }
 
-// recordIncarnations must precede an admission. It keeps the original of a moved voter, in directory, from leading alone.
-func recordIncarnations(ctx context.Context, directory string, exchange *client.Client) error {
+// recordIncarnations must precede the admission of name. It keeps the original of a moved voter, in directory, from leading alone.
+func recordIncarnations(ctx context.Context, directory string, exchange *client.Client, name string) error {
 	status, err := exchange.GetClusterStatus(ctx)
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func recordIncarnations(ctx context.Context, directory string, exchange *client.
 		if !member.GetVoter() {
 			continue
 		}
-		if err := provision.RecordIncarnation(directory, exchange.Cluster(), member.GetName(), member.GetIncarnation()); err != nil {
+		if err := provision.RecordAdmission(directory, exchange.Cluster(), member, name); err != nil {
 			return fmt.Errorf("record the incarnation of %s in the cluster directory: %w", member.GetName(), err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -192,16 +193,27 @@ func recordAddedLedger(directory string, cluster *protocol.Cluster, name string)
 	return nil
 }
 
-// RecordIncarnation notes incarnation in the directory of the ledger name, which may serve from a copy of that directory.
-func RecordIncarnation(directory string, cluster *protocol.Cluster, name string, incarnation uint64) error {
-	return updateKnownMembers(directory, cluster, name, func(known *node.KnownMembers) { known.Incarnation = max(known.Incarnation, incarnation) })
+// RecordAdmission notes in voter's directory which incarnation is about to admit name. The voter may serve from a copy of that directory.
+// The name stops a copy that was taken during the same incarnation.
+func RecordAdmission(directory string, cluster *protocol.Cluster, voter *fedfencev1.Member, name string) error {
+	return updateKnownMembers(directory, cluster, voter.GetName(), func(known *node.KnownMembers) {
+		known.Incarnation = voter.GetIncarnation()
+		if !protocol.IsGateway(name) && !slices.Contains(known.AddedNames, name) {
+			known.AddedNames = append(known.AddedNames, name)
+		}
+	})
 }
 
-// updateKnownMembers does nothing if directory has no node directory for name.
+// updateKnownMembers does nothing if directory has no node directory for name. Like a replica, it replaces a malformed file.
 func updateKnownMembers(directory string, cluster *protocol.Cluster, name string, update func(*node.KnownMembers)) error {
 	nodeDirectory := GetNodePath(directory, name)
 	if _, err := os.Stat(nodeDirectory); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return node.UpdateKnownMembers(filepath.Join(nodeDirectory, node.KnownMembersFileName), cluster.ID, update)
+	path := filepath.Join(nodeDirectory, node.KnownMembersFileName)
+	_, err := node.LoadKnownMembers(path, cluster.ID)
+	if _, isReadError := errors.AsType[*fs.PathError](err); err != nil && !isReadError {
+		_ = os.Remove(path) // The update fails if the file remains.
+	}
+	return node.UpdateKnownMembers(path, cluster.ID, update)
 }

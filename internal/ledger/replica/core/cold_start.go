@@ -95,11 +95,11 @@ func (c *Core) evaluateColdStart() coldStart {
 	case c.identity.RollbackSuspected && result.trustedVoterCount >= quorum && elapsed < electionDelay:
 		// Rejoining as a learner also repairs the models before this replica counts again.
 		result.blockingReason = "waiting for the others to elect a leader: the data directory is a copy"
+	case c.isCopyOfSingleVoter() && !c.continuesKnownIncarnation(c.latestMembership):
+		result.blockingReason = "waiting for a leader: this replica has served from another copy of its node directory"
 	case result.isComplete && result.trustedVoterCount >= quorum && absentName == "":
 	case c.identity.RollbackSuspected && absentName != "":
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy, and may be older than the addition of " + absentName
-	case c.isCopyOfSingleVoter() && c.latestMembership.findByName(c.name).GetIncarnation() < c.config.KnownIncarnation:
-		result.blockingReason = "waiting for a leader: this replica has served from another copy of its node directory"
 	case c.identity.Incarnation == 0 && absentName != "":
 		// The replica may have run from a copy of this directory.
 		result.blockingReason = "waiting for a leader or for all replicas: the data directory has never run, and may be older than the addition of " + absentName
@@ -137,6 +137,29 @@ func (c *Core) findAbsentKnownMember() string {
 // and `member add` stores the copy's incarnation beside the original, as Config.KnownIncarnation, before it admits one again.
 func (c *Core) isCopyOfSingleVoter() bool {
 	return c.identity.RollbackSuspected && c.latestMembership.getQuorum() == 1 && c.latestMembership.findByID(c.identity.RaftId).GetVoter()
+}
+
+// continuesKnownIncarnation reports whether this directory has had Config.KnownIncarnation, or has caught up since.
+//
+// The invariant: a single voter leads only if that holds. Each directory counts its own starts, so the
+// incarnations of two directories have no order, and only equality is evidence.
+func (c *Core) continuesKnownIncarnation(membership committedMembership) bool {
+	return slices.Contains([]uint64{0, c.identity.GetIncarnation(), c.identity.GetAncestorIncarnation(), membership.findByName(c.name).GetIncarnation()}, c.config.KnownIncarnation)
+}
+
+// checkKnownIncarnation must precede each new incarnation, which replaces the evidence.
+func (c *Core) checkKnownIncarnation() {
+	if c.continuesKnownIncarnation(c.membership) {
+		c.storeAncestorIncarnation()
+	} else if c.membership.getQuorum() == 1 {
+		c.suspectRollback("the node directory remembers another incarnation")
+	}
+}
+
+func (c *Core) storeAncestorIncarnation() {
+	if known := c.config.KnownIncarnation; known != 0 && known != c.identity.GetAncestorIncarnation() {
+		c.updateIdentity(func(identity *peerv1.Identity) { identity.AncestorIncarnation = known })
+	}
 }
 
 // computeMaxPosition bounds the ledger position at the end of the log.

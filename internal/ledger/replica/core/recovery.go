@@ -32,7 +32,8 @@ const (
 	// An incarnation is a start count times incarnationBase plus a random number,
 	// so that an old disk does not repeat an incarnation that no reachable peer remembers.
 	incarnationBase = 1_000_000_000
-	// copyStartCountOffset keeps the incarnations of a single voter's copy above those of its original, even if that starts again.
+	// copyStartCountOffset usually keeps the incarnations of a single voter's copy above those of its original, so that
+	// peers also recognize an original that `member add` could not mark.
 	copyStartCountOffset = 10_000
 )
 
@@ -67,6 +68,7 @@ func (c *Core) startProbing(reason string) {
 	c.CancelRequest(r.joinRequestID)
 	r.phase, r.startedAt, r.description = phaseProbing, c.now, "waiting for other replicas"
 	r.hasIncarnation, r.joinRequestID, r.admission, r.minCandidateEntry = false, 0, nil, nil
+	c.checkKnownIncarnation()
 }
 
 func (c *Core) suspectRollback(evidence string) {
@@ -141,6 +143,7 @@ func (c *Core) advanceRecovery() {
 				identity.RollbackSuspected, identity.LogLost, identity.ReportedPosition = false, false, 0
 			})
 		}
+		c.storeAncestorIncarnation()
 		c.config.Logger.Info("serving", "raft_id", c.identity.RaftId, "incarnation", c.incarnation)
 		c.retryRequests(true)
 	}
