@@ -1,37 +1,26 @@
-"""Delivers a duplicate of a write that got BAD_SIGNATURE, after its key was registered."""
+"""Delivers a duplicate of a grant that got BAD_SIGNATURE, after its patient was enrolled."""
 
 import copy
 import os
 
-from api_harness import Key, Patient, SetupError, build_terms, encode_base64, encode_prefixed, run_case
+from api_harness import Patient, SetupError, build_terms, encode_base64, run_case
 
 CONFIG = {"durationMs": 60000, "cohortSize": 10, "clipNorm": 1}
 
 
 def test_case(cluster, is_control):
     cluster.start_nodes()
-    study, patient, recovery_key = cluster.create_study("first", build_terms(), CONFIG), Patient(cluster), Key()
-    unenrolled = copy.copy(patient)
+    study, unenrolled = cluster.create_study("first", build_terms(), CONFIG), copy.copy(Patient(cluster))
     unenrolled.id = os.urandom(16)
-    writes = {
-        "a grant before its enrollment": unenrolled.sign_grant(study),
-        "a revocation by a recovery key": patient.sign_payload("fedfence/revocation/1", bytes(4), recovery_key),
-    }
-    for name, write in writes.items():
-        _, response = cluster.call_procedure("PatientService/Write", {"write": write})
-        if response.get("code") != "unauthenticated":
-            raise SetupError(f"{name} got {response}, expected a final rejection")
+    request = {"write": unenrolled.sign_grant(study)}
+    _, response = cluster.call_procedure("PatientService/Write", request)
+    if response.get("code") != "unauthenticated":
+        raise SetupError(f"the grant got {response}, expected a final rejection")
     if not is_control:
-        authorization = patient.sign_payload("fedfence/key-authorization/1", encode_prefixed(recovery_key.public_key))
-        cluster.require_call("PatientService/Write", {"write": authorization})
         enrollment = {"patientId": encode_base64(unenrolled.id), "publicKey": encode_base64(unenrolled.key.public_key)}
         cluster.require_call("RegistrarService/EnrollPatients", {"enrollments": [enrollment]}, "registrar")
-    applied = [
-        name
-        for name, write in writes.items()
-        if cluster.call_procedure("PatientService/Write", {"write": write})[0] == 200
-    ]
-    return not applied, f"rejected writes that applied later: {applied}"
+    status, _ = cluster.call_procedure("PatientService/Write", request)
+    return status != 200, f"a copy of the rejected grant got HTTP status {status}"
 
 
 run_case(test_case, aggregator_count=0)

@@ -2116,7 +2116,7 @@ type Command_AcceptHistoryLoss struct {
 }
 
 type Command_RejectGrant struct {
-	// The hash of a signed grant that failed authentication. The command makes that rejection final, and has no record.
+	// The hash of a patient's write whose signer_key was not authorized. The command makes that rejection final, and has no record.
 	RejectGrant []byte `protobuf:"bytes,63,opt,name=reject_grant,json=rejectGrant,proto3,oneof"`
 }
 

@@ -11,13 +11,33 @@ import (
 
 // unstoredBadSignature replaces badSignature where that would not be final.
 var unstoredBadSignature = newRejection(fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED,
-	"the ledger stores no further rejection, so the grant waits until this cause ends: %s", badSignature.GetMessage())
+	"the ledger stores no further rejection, so the write waits until this cause ends: %s", badSignature.GetMessage())
 
-// storeGrantRejections makes the failed authentication of each grant with a signer_key final, or marks it as not final.
+// awaitsAuthorization reports whether request is a write that only the authorization of its signer_key would make authentic.
+// Any other signature with a signer_key is invalid forever, so a forged copy cannot block the authentic write.
+func awaitsAuthorization(request *patientRequest) bool {
+	if request.rejection != badSignature {
+		return false
+	}
+	switch payload := request.payload.(type) {
+	case *protocol.Grant, *protocol.KeyAuthorization:
+	case *protocol.Revocation:
+		// A device names the position of its grant, so it signs only after that has committed.
+		if payload.IsByDevice() {
+			return false
+		}
+	default:
+		return false
+	}
+	key := protocol.PublicKey(request.signed.GetSignerKey())
+	return len(key) > 0 && key.Verify(request.signed.GetPayload(), request.signed.GetSignature())
+}
+
+// storeGrantRejections makes the rejection of each write that awaitsAuthorization final, or marks it as not final.
 func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRequest) error {
 	var failed []*patientRequest
 	for _, request := range requests {
-		if _, isGrant := request.payload.(*protocol.Grant); isGrant && request.rejection == badSignature && len(request.signed.GetSignerKey()) > 0 {
+		if awaitsAuthorization(request) {
 			failed = append(failed, request)
 		}
 	}
@@ -31,7 +51,7 @@ func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRe
 	if err != nil {
 		return err
 	}
-	// The authorization and a copy of the grant may have preceded the stored rejection. The state machine then has its receipt.
+	// The authorization and a copy of the write may have preceded the stored rejection. The state machine then has its receipt.
 	if err := s.verifyAfterBarrier(ctx, failed); err != nil {
 		return err
 	}

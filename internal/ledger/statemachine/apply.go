@@ -199,11 +199,11 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
 		}
 	}
-	isUnauthenticated, err := t.hasFailedAuthentication(c.GetGrant())
+	isUnauthenticated, err := t.hasFailedAuthentication(getSignedWrite(c.Command))
 	switch {
 	case err != nil:
 	case isUnauthenticated:
-		rejection = newRejection(reasonBadSignature, "this grant was rejected before its signer_key was authorized, which is final: sign a new grant")
+		rejection = newRejection(reasonBadSignature, "this write was rejected before its signer_key was authorized, which is final: sign one with a new nonce")
 	case c.grant != nil, c.GetRevocation() != nil && c.revokedGrantPosition == 0 && t.ClusterVersion >= QuotaClusterVersion:
 		rejection, err = t.keepGrantRejected(c, rejection)
 	case c.authorizedKey != nil && rejection == nil:

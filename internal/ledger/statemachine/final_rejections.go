@@ -68,10 +68,10 @@ func getRejectedGrantCountKey(patient protocol.PatientID) schema.Key {
 
 // IsWriteRejected reports whether a patient's write fails CheckCommand, or is a grant with a final rejection.
 func (l *Ledger) IsWriteRejected(message *fedfencev1.Command) (bool, error) {
-	if rejection := l.CheckCommand(message); rejection != nil || message.GetGrant() == nil {
-		return rejection != nil, nil
+	if rejection := l.CheckCommand(message); rejection != nil {
+		return true, nil
 	}
-	if hasFailed, err := l.HasFailedAuthentication(message.GetGrant()); hasFailed || err != nil {
+	if hasFailed, err := l.HasFailedAuthentication(getSignedWrite(message)); hasFailed || err != nil || message.GetGrant() == nil {
 		return hasFailed, err
 	}
 	c, _ := parseCommand(l.options.Cluster, message) // It has passed CheckCommand.

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,8 +10,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
-// A grant with a signer_key fails authentication until that key is authorized. The ledger stores that rejection,
-// so that a delayed copy cannot apply. Anyone can send such grants, so all of them share one limit.
+// A grant, revocation or key authorization with a signer_key fails authentication until that key is authorized. The ledger stores that rejection,
+// so that a delayed copy cannot apply. Anyone can send such writes, so all of them share one limit.
 const (
 	maxUnauthenticatedGrantCount = 10_000
 	// unauthenticatedCountName takes the role of a serial number in schema.RejectionCountTable, and is longer than any.
@@ -23,9 +24,9 @@ func NewGrantRejection(grant *fedfencev1.SignedPayload) *fedfencev1.Command {
 	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: hashSignedGrant(grant)}}
 }
 
-// hashSignedGrant includes the signature, so that a forged copy cannot block the authentic grant.
+// hashSignedGrant omits the signature, of which a payload can have many. The server has verified it against SignerKey.
 func hashSignedGrant(grant *fedfencev1.SignedPayload) []byte {
-	hash := sha256.Sum256(fmt.Appendf(nil, "fedfence rejected grant %x %x %x", grant.Payload, grant.Signature, grant.SignerKey))
+	hash := sha256.Sum256(fmt.Appendf(nil, "fedfence rejected grant %x %x", grant.Payload, grant.SignerKey))
 	return hash[:]
 }
 
@@ -55,6 +56,11 @@ func (t *transaction) storeUnauthenticatedGrant(hash []byte) (*fedfencev1.Reject
 
 func getUnauthenticatedCountKey() schema.Key {
 	return schema.RejectionCountTable.NewKey().AddBytes([]byte(unauthenticatedCountName))
+}
+
+// getSignedWrite returns nil unless message is a patient's write.
+func getSignedWrite(message *fedfencev1.Command) *fedfencev1.SignedPayload {
+	return cmp.Or(message.GetGrant(), message.GetRevocation(), message.GetKeyAuthorization())
 }
 
 // hasFailedAuthentication reads no row if grant is nil or has no signer_key.
