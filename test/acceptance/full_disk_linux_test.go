@@ -19,7 +19,8 @@ import (
 )
 
 // startOnSmallDisks returns an exchange in which each replica has its own tmpfs of 256 MiB.
-// Without the privilege to mount one, TestFullDiskStopsReplicaAndLosesNothing in package replica remains.
+// Without the privilege to mount one, TestFullDiskStopsReplicaAndLosesNothing in package replica
+// and disk_reserve_test.go in the ledger's package server remain, which inject a file system.
 func startOnSmallDisks(t *testing.T, options localcluster.Options) *exchange {
 	mountDisk := func(directory string) error {
 		return syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=256m,mode=700")

@@ -20,6 +20,9 @@ func describeMissingHistory(status *fedfencev1.ReplicaStatus) string {
 	case status.GetLostModelCount() > 0 || status.GetLostSegmentCount() > 0:
 		return fmt.Sprintf("%d models and %d segments are lost: run 'fedfence backup repair'", status.GetLostModelCount(), status.GetLostSegmentCount())
 	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:
+		if status.GetDiskReserved() {
+			return fmt.Sprintf("only the reserve for consent writes is free: add disk space to copy %d models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
+		}
 		return fmt.Sprintf("disk not yet recovered: copying %d models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
 	case status.GetFilesUnchecked():
 		return "checking the files of its history"

@@ -21,7 +21,7 @@ func startSingleReplica(t *testing.T) (*server, testPatient) {
 	config := c.Ledgers[0]
 	config.Logger = slog.New(slog.DiscardHandler)
 	require.NoError(t, replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers()))
-	r, err := startReplica(config, func() bool { return true })
+	r, err := startReplica(config, vfs.Default, func() bool { return true })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	s, err := newServer(c.ctx, config, r)

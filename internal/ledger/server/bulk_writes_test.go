@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -23,7 +24,7 @@ func TestRevocationInABatchDoesNotWaitForOtherBatches(t *testing.T) {
 	}
 	c.stopFuncs[0]()
 	config := c.LoadNode(t, c.Ledgers[0].Name)
-	r, err := startReplica(config, nil)
+	r, err := startReplica(config, vfs.Default, nil)
 	require.NoError(t, err)
 	defer r.Close()
 	s, err := newServer(c.ctx, config, r)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ type testCluster struct {
 	stopFuncs   [replicaCount]func()
 	// config is that of study 1.
 	config *fedfencev1.RoundConfig
+
+	areDisksReserved [replicaCount]atomic.Bool
 }
 
 func startCluster(t testing.TB, adjustments ...func(*node.Config)) *testCluster {
@@ -76,7 +79,7 @@ func (c *testCluster) startNode(index int, config *node.Config) {
 	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	ctx, cancel := context.WithCancel(context.Background())
 	runErr := make(chan error, 1)
-	go func() { runErr <- RunNode(ctx, config) }()
+	go func() { runErr <- runNodeOnFileSystem(ctx, config, testDisk{vfs.Default, &c.areDisksReserved[index]}) }()
 	c.stopFuncs[index] = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(c.t, <-runErr)

@@ -138,6 +138,7 @@ func (s *server) describeHistoryThrough(status *fedfencev1.ReplicaStatus, studie
 		}
 	}
 	status.ModelsMissing = !status.GetServing() || status.GetFilesUnchecked() || status.GetMissingModelCount() > 0 || counts.Missing > 0
+	status.DiskReserved = s.replica.CheckDiskSpace(0) != nil
 	status.ObjectStoreFailing = s.isObjectStoreFailing.Load()
 	return status
 }

@@ -42,11 +42,15 @@ const (
 // RunNode serves one ledger node at config.ListenAddress. When ctx ends, it hands
 // over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
 // an error if the node cannot start or its storage fails.
-func RunNode(ctx context.Context, config *node.Config) (err error) {
+func RunNode(ctx context.Context, config *node.Config) error {
+	return runNodeOnFileSystem(ctx, config, vfs.Default)
+}
+
+func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vfs.FS) (err error) {
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
 	maintainer := new(modelMaintainer)
-	r, err := startReplica(config, maintainer.isPromotable)
+	r, err := startReplica(config, fileSystem, maintainer.isPromotable)
 	if err != nil {
 		return fmt.Errorf("start replica %s: %w", config.Name, err)
 	}
@@ -110,9 +114,9 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	return err
 }
 
-func startReplica(config *node.Config, isPromotable func() bool) (*replica.Replica, error) {
+func startReplica(config *node.Config, fileSystem vfs.FS, isPromotable func() bool) (*replica.Replica, error) {
 	return replica.Start(replica.Config{
-		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath,
+		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath, FS: fileSystem,
 		Name: config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
 		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
 		DetectOtherMajority: func(addresses []string) bool { return detectOtherMajority(config, addresses) },
