@@ -39,7 +39,7 @@ type verifyOutput struct {
 }
 
 func (e *exchange) revokeNode(name string) {
-	clustertest.RequireOutput(e.T, e.Directory, "node", "revoke", name, "--yes")
+	clustertest.RequireJSON[rotationOutput](e.T, e.Directory, "node", "revoke", name, "--yes")
 }
 
 func (e *exchange) loadNode(name string) *node.Config {
