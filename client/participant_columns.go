@@ -67,3 +67,16 @@ func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, know
 	}
 	return union, nil
 }
+
+// recordGrantColumns stores the columns of request and of the mandate that it supersedes, which no Participant may ever adopt.
+func (p *Patient) recordGrantColumns(request GrantRequest) {
+	if p.statePath == "" {
+		return
+	}
+	superseded, _ := p.GetMandate(request.Study)
+	for _, document := range [][]byte{superseded.Terms, request.Terms.Document} {
+		if terms, err := protocol.ParseTerms(document); err == nil {
+			_, _ = p.recordSignedColumns(request.Study, terms, nil) // An unreadable file stops a Participant, not a grant.
+		}
+	}
+}

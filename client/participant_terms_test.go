@@ -252,3 +252,28 @@ func TestRemovedColumnIsNotReadUnderANewGrant(t *testing.T) {
 		mustSucceed(p.Participate(t.Context()))
 	}
 }
+
+func TestRemovedColumnOfAnUnusedGrantIsNotRead(t *testing.T) {
+	t.Parallel()
+	for _, isUpgraded := range []bool{false, true} {
+		p, _ := newPrivateParticipant(t, trainConstant)
+		path := filepath.Join(t.TempDir(), "patient.json")
+		grantColumns := func(columns ...string) {
+			terms := newPrivateTerms()
+			terms.Fields[0].Columns = columns
+			p.grant.Terms.Document = p.mock.setRoundTerms(t, terms)
+			mustSucceed(p.Patient.Grant(t.Context(), p.grant))
+		}
+		grantColumns("lead_2")
+		// Release 1f132b5 stored the mandate, but no PATH.columns.
+		if !isUpgraded {
+			p.Patient.PersistAt(path)
+		}
+		grantColumns("lead_1", "lead_2")
+		p.Patient.PersistAt(path)
+		grantColumns("lead_2")
+		_, err := p.Participate(t.Context())
+		require.ErrorContains(t, err, "needs ReadColumns")
+		require.Empty(t, p.readFields)
+	}
+}

@@ -68,6 +68,7 @@ func (p *Patient) signGrantAt(request GrantRequest, previousPosition uint64) (*f
 	if err != nil {
 		return nil, err
 	}
+	p.recordGrantColumns(request)
 	return write, nil
 }
 

@@ -42,3 +42,16 @@ def test_participant_serves_only_the_criteria_for_which_it_was_built(cluster, pa
     with pytest.raises(NotPermittedError, match="other eligibility criteria"):
         run_round(wrap_client(study))
     assert run_round(wrap_client(amended)).weight == 1
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_removed_column_of_an_unused_grant_is_not_read(cluster, patient, is_upgraded):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
+    patient.grant_consent(study)
+    if is_upgraded:
+        patient.path.with_name(f"{patient.path.name}.columns").unlink()
+    else:
+        patient.revoke_consent(study)
+    patient.grant_consent(amended := amend_terms(cluster, study, fields={"x": ["pulse"]}))
+    with pytest.raises(NotPermittedError, match="needs read_columns"):
+        run_round(Participant(patient, amended, pytest.fail, pytest.fail))

@@ -43,7 +43,11 @@ func (f *Filter) ListNumberColumns(known []NumberColumn) []NumberColumn {
 // result of an equality depends on the reading of a cell such as 1.000. Other columns may hold codes.
 func (t *Table) AddComparedColumn(known []NumberColumn, index int, criterion protocol.Criterion) []NumberColumn {
 	value, isNumber := protocol.ParseCellNumber(criterion.GetComparedValue())
-	if !isNumber || slices.ContainsFunc(known, func(column NumberColumn) bool { return column.Index == index }) {
+	if !isNumber {
+		return known
+	}
+	if i := slices.IndexFunc(known, func(column NumberColumn) bool { return column.Index == index }); i >= 0 {
+		known[i].ReadsOnlySign = known[i].ReadsOnlySign && value == 0
 		return known
 	}
 	if criterion.IsOrdering() {

@@ -201,3 +201,9 @@ func TestUndeclaredCodeIsRefusedOnlyFarOutsideAllOtherValues(t *testing.T) {
 		}
 	}
 }
+
+func TestCriterionOnTheColumnOfASignLabelNeedsEvidenceForTheSeparator(t *testing.T) {
+	definition := Definition{Label: "dose > 0", Ranges: map[string][]float64{"x": {0, 2}}}
+	_, err := loadColumn(t, definition, "x;dose\n1;0\n1;1,125\n1;7,125\n", "x", "dose > 5")
+	require.ErrorContains(t, err, `line 3: column "dose": the separator`)
+}

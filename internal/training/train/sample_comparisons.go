@@ -53,7 +53,10 @@ func (d Definition) CheckSampleValue(directory string, spec *Spec, comparison pr
 // contradictsValue reports whether a column with the values others would spell value differently. A sample may lack a rare value.
 func contradictsValue(others []string, value string) bool {
 	isAnswer := func(text string) bool { return oppositeAnswers[strings.ToLower(text)] != "" }
+	isOpposite := func(answer, other string) bool {
+		return oppositeAnswers[strings.ToLower(answer)] == strings.ToLower(other)
+	}
 	return slices.ContainsFunc(others, func(other string) bool { return foldSpelling(other) == foldSpelling(value) }) ||
 		len(others) > 0 && !slices.ContainsFunc(others, func(other string) bool { return lacksDigit(other) == lacksDigit(value) }) ||
-		len(others) == 2 && (isAnswer(value) || slices.ContainsFunc(others, isAnswer))
+		len(others) == 2 && (isOpposite(others[0], others[1]) || isOpposite(others[1], others[0]) || isAnswer(value) && !slices.ContainsFunc(others, isAnswer))
 }

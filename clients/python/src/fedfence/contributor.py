@@ -125,7 +125,7 @@ class Contributor:
             return
         if mandate.terms and not self.read_columns:
             columns = merge_columns(self._signed_columns, mandate.terms.columns)
-            self._signed_columns = self.patient.spending_file.record_signed_columns(mandate, columns)
+            self._signed_columns = self.patient.spending_file.record_signed_columns(self.study_id, columns)
         criteria = _get_criteria(mandate)
         if self.criteria is None:
             self.criteria = criteria

@@ -96,6 +96,7 @@ class Patient(Revoker):
 
             self.store.apply_update(add_grant)
             self.store.save_changes(self.client.timeout_seconds)
+            self._record_grant_columns(study)
             return self._send_grant(signed)
 
         position = self._send_earlier_revocations(study, decision_state, override_position)
@@ -135,6 +136,15 @@ class Patient(Revoker):
         return str(
             call_as_patient(self.client, self._identity, "ReceiptService/GetReceipt", {"position": position})["receipt"]
         )
+
+    def _record_grant_columns(self, study: Study) -> None:
+        """Store the columns of this grant and of the one that it supersedes, which no participant may ever adopt."""
+        # An unreadable file stops a participant, not a grant.
+        with suppress(InvalidDataError, OSError):
+            superseded = self.store.load_state(skips_damage=True).get_mandate(study.id)
+            for terms in superseded.terms if superseded else None, study.terms:
+                if terms:
+                    self.spending_file.record_signed_columns(study.id, terms.columns)
 
     def _select_expiry(self, study: Study, expiry: datetime | timedelta | None, decision_state: ConsentState) -> int:
         if not isinstance(expiry, datetime | timedelta | None):

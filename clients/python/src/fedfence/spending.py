@@ -117,20 +117,19 @@ class SpendingFile:
             return get_integer(listed, "spent")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
 
-    def record_signed_columns(self, mandate: Mandate, columns: FieldColumns) -> FieldColumns:
+    def record_signed_columns(self, study_id: int, columns: FieldColumns) -> FieldColumns:
         """Return the union of `columns` and those that earlier calls stored for the study."""
-        return record_columns(self._path.with_suffix(".columns"), *self._build_keys(mandate), columns)
+        return record_columns(self._path.with_suffix(".columns"), *self._build_keys(study_id), columns)
 
-    def _build_keys(self, mandate: Mandate) -> tuple[str, str]:
+    def _build_keys(self, study_id: int) -> tuple[str, str]:
         """The key has the study's name, because a restore reuses IDs. A count under the ID moves to the name."""
-        study_id = mandate.grant.study_id
         name = self._store.load_state(skips_errors=True).find_study_name(study_id)
         key, id_key = (f"{self._patient_id.hex()}/{study}" for study in (name or study_id, study_id))
         return key, id_key
 
     @contextmanager
     def _update_spending(self, mandate: Mandate) -> Iterator[_Spending]:
-        key, id_key = self._build_keys(mandate)
+        key, id_key = self._build_keys(mandate.grant.study_id)
         with lock_file(self._path, _LOCK_TIMEOUT_SECONDS):
             with report_malformed(f"privacy budget file {self._path}"):
                 stored = read_json_file(self._path)["studies"] if self._path.exists() else {}

@@ -145,6 +145,8 @@ func TestListsWithMixedIdentifiersAreAccepted(t *testing.T) {
 		{"Vũ Lan", "1001", "Nguyễn An"},
 		{"1001", "Baby of 1001", "1002"},
 		{"Lan"},
+		{"7KQ2XD", "B4TR9M", "H8WZ3P", "XKWQPT"},
+		{"fdbeca", "3fa92c", "b81d07"},
 	} {
 		list, err := ReadList(writeFile(t, "mrn\n"+strings.Join(ids, "\n")), "mrn")
 		require.NoError(t, err, ids)

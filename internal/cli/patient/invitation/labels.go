@@ -11,6 +11,16 @@ import (
 // userNamePattern matches IDs such as lan92, beside which one without a digit is ordinary.
 var userNamePattern = regexp.MustCompile(`^\pL\p{Ll}[^@]*$`)
 
+// alphanumericPatterns match random codes of one letter case, some of which have no digit.
+var alphanumericPatterns = []*regexp.Regexp{regexp.MustCompile(`^\d*[A-Z][\dA-Z-]*$`), regexp.MustCompile(`^\d*[a-z][\da-z-]*$`)}
+
+// hasFormOf reports whether id has the length and the letter case of the alphanumeric code.
+func (id identifier) hasFormOf(code identifier) bool {
+	return len(id.text) == len(code.text) && slices.ContainsFunc(alphanumericPatterns, func(pattern *regexp.Regexp) bool {
+		return pattern.MatchString(id.text) && pattern.MatchString(code.text)
+	})
+}
+
 func isCodeCharacter(character rune) bool { return unicode.IsDigit(character) || character == '@' }
 
 // isText reports whether the ID consists of words. A code has a digit or an @, and at most one prefix in capitals, as in "BN 12".
@@ -29,7 +39,7 @@ func checkLabelRows(ids []identifier, keyColumn string) error {
 	}
 	hasUserNames := slices.ContainsFunc(codes, func(id identifier) bool { return userNamePattern.MatchString(id.text) })
 	for _, id := range []identifier{ids[0], ids[len(ids)-1]} {
-		if id.isText() && (!hasUserNames || strings.Contains(id.text, " ")) {
+		if id.isText() && !slices.ContainsFunc(codes, id.hasFormOf) && (!hasUserNames || strings.Contains(id.text, " ")) {
 			return fmt.Errorf("line %d: column %q is %.40q, but other rows have IDs such as %.40q: remove the row, or move it between other rows if it is a patient",
 				id.line, keyColumn, id.text, codes[0].text)
 		}
