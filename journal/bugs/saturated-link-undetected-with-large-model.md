@@ -10,6 +10,7 @@
   - At first one late device of five sufficed, which limited sparse studies in the promise check. A limit now needs four.
   - At first unacknowledged bytes marked a download as late. A dropout resets its connection before the last acknowledgement, so dropouts limited a study on an idle link,
     and `TestNoDeviceGetsMoreThanTwoTurnsAhead` failed. Only unsent bytes count now.
+  - At first the limit [truncated queries](stale-cohort-limit-truncates-query.md) and [outlasted an outage](cohort-limit-outlasts-outage.md). The table below predates those fixes.
   - An earlier fix was undone: 720cd69 and 844e871 refused devices of all studies while the pending downloads seemed too large for the remaining time. That took devices' own
     slow links for the shared one, and cut another study from 100 to 18 devices on an idle link.
 - **Test:** `TestCohortShrinksToASaturatedLinkAndRecovers` and `TestDownloadIsResetWhenItsRoundCloses` fail without the fix.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -20,6 +22,10 @@ const (
 	maxLimitBackoffExponent = 3
 	// maxLimitAge is the number of rounds that a limit outlasts if this coordinator does not end them.
 	maxLimitAge = 8
+	// maxIdleDurationCount is the number of round durations that a limit outlasts without a training round.
+	maxIdleDurationCount = 3
+	// probeRoundInterval consecutive limited rounds without overload are followed by a probe with the full cohort.
+	probeRoundInterval = 16
 )
 
 // roundOutcome describes the transfers of a closed round.
@@ -37,9 +43,15 @@ type roundOutcome struct {
 // cohort distinguishes the two. A study whose rounds publish never gets a limit. See journal/bugs/saturated-link-undetected-with-large-model.md.
 type cohortLimit struct {
 	// size is 0 without a limit.
-	size      float64
-	lastRound uint64
-	wasQuery  bool
+	size       float64
+	lastRound  uint64
+	updateTime time.Time
+	// isProbing suspends the limit for one round. Arrival times include training, so only a full cohort shows that a fault has ended.
+	isProbing bool
+	// probeArrivalFraction is the medianArrivalFraction of the round before the last probe, or 0 before the first probe.
+	probeArrivalFraction float64
+	// successCount counts the rounds since the last overload or probe.
+	successCount int
 	// failureCount counts the consecutive overloaded rounds that failed without a limit, or with the smallest one.
 	failureCount int
 	// backoffExponent counts the consecutive limits that did not help.
@@ -52,7 +64,7 @@ func getSmallestCohortSize(config *fedfencev1.RoundConfig) uint32 {
 }
 
 func (l cohortLimit) getCohortSize(config *fedfencev1.RoundConfig) uint32 {
-	if l.size == 0 {
+	if l.size == 0 || l.isProbing {
 		return config.GetCohortSize()
 	}
 	return min(max(uint32(l.size), getSmallestCohortSize(config)), config.GetCohortSize())
@@ -60,22 +72,30 @@ func (l cohortLimit) getCohortSize(config *fedfencev1.RoundConfig) uint32 {
 
 // applyOutcome returns the limit for the next round.
 func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundOutcome) cohortLimit {
+	if outcome.isQuery {
+		return l
+	}
 	hasFailed := outcome.acceptedCount < config.GetMinContributorCount()
 	hasLostMost, isLate := 2*outcome.acceptedCount < outcome.selectedCount, outcome.medianArrivalFraction > targetArrivalFraction
 	isOverloaded := 5*outcome.unfinishedCount >= max(outcome.selectedCount, 1) && (hasFailed && (hasLostMost || isLate) || hasLostMost && isLate)
 	selectedCount, smallestSize := float64(outcome.selectedCount), float64(getSmallestCohortSize(config))
-	next := cohortLimit{size: l.size, wasQuery: outcome.isQuery, backoffExponent: l.backoffExponent}
+	next := cohortLimit{size: l.size, probeArrivalFraction: l.probeArrivalFraction, backoffExponent: l.backoffExponent}
 	switch {
 	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize || outcome.unfinishedCount < minUnfinishedCount):
 	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
 		next.failureCount = l.failureCount + 1
-	case !isOverloaded && outcome.isQuery && !l.wasQuery:
-		// A query's small uploads do not show what the link carries in a training round.
+	case l.isProbing && isOverloaded && hasFailed:
+	case l.isProbing:
+		next.size = 0
 	case !isOverloaded:
 		// Arrival times grow at most in proportion to the cohort, so this size does not overload the link.
 		next.size = max(l.size, smallestSize) * max(targetArrivalFraction/outcome.medianArrivalFraction, minLimitGrowth)
 		if !hasFailed && !hasLostMost {
 			next.backoffExponent = 0
+		}
+		next.successCount = l.successCount + 1
+		if l.probeArrivalFraction == 0 || outcome.medianArrivalFraction < l.probeArrivalFraction || next.successCount == probeRoundInterval {
+			next.isProbing, next.probeArrivalFraction = true, outcome.medianArrivalFraction
 		}
 	case hasFailed && selectedCount <= smallestSize:
 		// If the losses do not depend on the cohort size, the same rate of success may suffice with a full cohort.
@@ -83,13 +103,14 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 		if next.failureCount = l.failureCount + 1; mayFullCohortPublish || next.failureCount == maxSmallestRoundCount {
 			next.size, next.failureCount, next.backoffExponent = 0, 0, min(l.backoffExponent+1, maxLimitBackoffExponent)
 		}
-	case hasFailed && hasLostMost:
+	case hasFailed && hasLostMost && l.successCount == 0:
+		// After a success the capacity is close to this size, and half of it could miss the minimum.
 		next.size = max(selectedCount/2, smallestSize)
 	default:
 		next.size = max(selectedCount*targetArrivalFraction, smallestSize)
 	}
-	if next.size >= float64(config.GetCohortSize()) {
-		next.size = 0
+	if next.size == 0 || next.size >= float64(config.GetCohortSize()) {
+		return cohortLimit{failureCount: next.failureCount, backoffExponent: next.backoffExponent}
 	}
 	return next
 }
@@ -128,10 +149,18 @@ func (p *publication) updateCohortLimit() {
 	// The quota exceeds the cohort size by 0.5%, which must not count as a larger cohort.
 	outcome.selectedCount = min(outcome.selectedCount, previous.getCohortSize(config))
 	next := previous.applyOutcome(config, outcome)
-	next.lastRound = p.round.GetNumber()
+	next.lastRound, next.updateTime = p.round.GetNumber(), p.config.Environment.ReadClock()
 	if p.cohortLimits[p.studyID] = next; next.getCohortSize(config) != previous.getCohortSize(config) {
 		p.config.Logger.Info("cohort limit changed", "study_id", p.studyID, "round", next.lastRound, "cohort_size", next.getCohortSize(config),
 			"selected_count", outcome.selectedCount, "accepted_count", outcome.acceptedCount, "unfinished_transfer_count", outcome.unfinishedCount)
+	}
+}
+
+// removeExpiredCohortLimitLocked must be called between two rounds.
+func (c *Coordinator) removeExpiredCohortLimitLocked(study *fedfencev1.Study) {
+	timeout := maxIdleDurationCount * time.Duration(study.GetConfig().GetDurationMs()) * time.Millisecond
+	if limit, ok := c.cohortLimits[study.GetId()]; ok && c.config.Environment.ReadClock().Sub(limit.updateTime) > timeout {
+		delete(c.cohortLimits, study.GetId())
 	}
 }
 
@@ -147,7 +176,7 @@ func (c *Coordinator) GetReducedCohortSize(study *fedfencev1.Study) uint32 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	size := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
-	if study.GetCoordinator() != c.config.Name || size == study.GetConfig().GetCohortSize() {
+	if study.GetCoordinator() != c.config.Name || study.GetLastRound().GetQuery() != nil || size == study.GetConfig().GetCohortSize() {
 		return 0
 	}
 	return size

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,9 @@ type linkEnvironment struct {
 	// linkCapacity is the number of transfers that the link carries in a round.
 	linkCapacity                        int
 	dropoutFraction, slowDeviceFraction float64
+	// trainingTenthCount is the training time, in tenths of a round.
+	trainingTenthCount int
+	clockOffset        time.Duration
 }
 
 func newLinkEnvironment(t *testing.T, linkCapacity int) *linkEnvironment {
@@ -39,6 +43,10 @@ func newLinkEnvironment(t *testing.T, linkCapacity int) *linkEnvironment {
 	return e
 }
 
+func (e *linkEnvironment) ReadClock() time.Time {
+	return e.stormEnvironment.ReadClock().Add(e.clockOffset)
+}
+
 func (e *linkEnvironment) CollectShares(context.Context, []CollectCall) []*fedfencev1.CollectResponse {
 	selectedCount, accepted, unfinished := int(e.driver.quotas[1].cohortSize), roaring.New(), roaring.New()
 	for mandate := range selectedCount {
@@ -49,7 +57,7 @@ func (e *linkEnvironment) CollectShares(context.Context, []CollectCall) []*fedfe
 		}
 	}
 	arrivalCounts := make([]uint32, 10)
-	arrivalCounts[min(10*selectedCount/e.linkCapacity, 9)] = uint32(accepted.GetCardinality())
+	arrivalCounts[min(e.trainingTenthCount+10*selectedCount/e.linkCapacity, 9)] = uint32(accepted.GetCardinality())
 	return []*fedfencev1.CollectResponse{{
 		Selected: consent.MarshalBitmap(roaring.FlipInt(roaring.New(), 0, selectedCount)), Accepted: consent.MarshalBitmap(accepted),
 		Contributors: consent.MarshalBitmap(accepted), TotalWeight: accepted.GetCardinality(), PackedSum: tensor.Sum{0}.PackValues(),
@@ -107,12 +115,46 @@ func TestLimitThatDoesNotHelpIsRemovedAndRarelyRetried(t *testing.T) {
 	require.Less(t, len(slices.DeleteFunc(cohortSizes, func(size int) bool { return size == linkCohortSize })), 20)
 }
 
-func TestQueryDoesNotRaiseTheLimitOfTrainingRounds(t *testing.T) {
+func TestQueryDoesNotChangeTheLimitOfTrainingRounds(t *testing.T) {
 	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: linkMinContributorCount}
 	query := roundOutcome{selectedCount: 30, acceptedCount: 30, medianArrivalFraction: 0.1, isQuery: true}
-	limit := cohortLimit{size: 30}.applyOutcome(config, query)
-	require.EqualValues(t, 30, limit.getCohortSize(config))
-	require.EqualValues(t, linkCohortSize, limit.applyOutcome(config, query).getCohortSize(config), "a paused study runs only queries")
+	require.EqualValues(t, 30, cohortLimit{size: 30}.applyOutcome(config, query).applyOutcome(config, query).getCohortSize(config))
+	require.Zero(t, cohortLimit{}.applyOutcome(config, roundOutcome{selectedCount: 100, unfinishedCount: 100, isQuery: true}).size)
+}
+
+func TestQueryHasFullCohortDespiteTrainingLimit(t *testing.T) {
+	e := newLinkEnvironment(t, 10)
+	e.runRounds(2)
+	e.driver.startQuota(e.study, 3)
+	require.EqualValues(t, 25, e.driver.quotas[1].cohortSize)
+	e.study.LastRound = &fedfencev1.Round{Number: 3, Query: new(fedfencev1.Query)}
+	require.EqualValues(t, linkCohortSize, e.driver.getOpenQuotaLocked(e.study).countRemaining())
+	require.Zero(t, e.driver.GetReducedCohortSize(e.study))
+	e.study.Epoch++
+	require.EqualValues(t, linkCohortSize, e.driver.getOpenQuotaLocked(e.study).countRemaining(), "inherited quota")
+}
+
+func TestCohortWithLongTrainingIsFullInSecondRoundAfterOutage(t *testing.T) {
+	for outageRoundCount := 1; outageRoundCount <= 12; outageRoundCount++ {
+		e := newLinkEnvironment(t, 1)
+		e.trainingTenthCount = 7
+		for range 3 {
+			e.linkCapacity = 1
+			e.runRounds(outageRoundCount)
+			e.linkCapacity = 100 * linkCohortSize
+			cohortSizes, _ := e.runRounds(4)
+			require.Equal(t, linkCohortSize, slices.Min(cohortSizes[1:]), "outage of %d rounds", outageRoundCount)
+		}
+	}
+}
+
+func TestCohortLimitExpiresDuringPause(t *testing.T) {
+	e := newLinkEnvironment(t, 10)
+	cohortSizes, _ := e.runRounds(2)
+	require.Equal(t, []int{100, 50}, cohortSizes)
+	e.clockOffset = 31 * time.Second
+	cohortSizes, _ = e.runRounds(1)
+	require.Equal(t, []int{100}, cohortSizes)
 }
 
 func TestFewUnfinishedTransfersStartNoLimit(t *testing.T) {

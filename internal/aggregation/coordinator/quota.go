@@ -52,17 +52,37 @@ type share struct {
 	returnCount uint32
 }
 
+// addQuotaMargin adds 0.5% for devices that miss their reply, and use quota without training.
+func addQuotaMargin(cohortSize uint32) uint32 {
+	return cohortSize + cohortSize/200
+}
+
 func (c *Coordinator) newQuotaLocked(study *fedfencev1.Study, round uint64, inherited bool) *quota {
 	cohortSize := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
-	// A device that misses its reply uses quota without training. Another 0.5% makes up for those.
-	return &quota{epoch: study.GetEpoch(), round: round, cohortSize: cohortSize + cohortSize/200, inherited: inherited, shares: make(map[uint64]share)}
+	return &quota{epoch: study.GetEpoch(), round: round, cohortSize: addQuotaMargin(cohortSize), inherited: inherited, shares: make(map[uint64]share)}
 }
 
 // startQuota records that this coordinator is about to open the round, so no one has quota for it.
 func (c *Coordinator) startQuota(study *fedfencev1.Study, round uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.removeExpiredCohortLimitLocked(study)
 	c.quotas[study.GetId()] = c.newQuotaLocked(study, round, false)
+}
+
+// getOpenQuotaLocked returns the quota of the study's last round, which is inherited unless this coordinator opened the round.
+func (c *Coordinator) getOpenQuotaLocked(study *fedfencev1.Study) *quota {
+	round := study.GetLastRound()
+	q := c.quotas[study.GetId()]
+	if q == nil || q.epoch != study.GetEpoch() || q.round != round.GetNumber() {
+		q = c.newQuotaLocked(study, round.GetNumber(), true)
+		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
+	}
+	if round.GetQuery() != nil {
+		// Cohort limits apply only to training, and startQuota runs before the ledger decides the kind of the round.
+		q.cohortSize = addQuotaMargin(study.GetConfig().GetCohortSize())
+	}
+	return q
 }
 
 // GrantQuota answers an aggregator that has used all of its quota.
@@ -74,11 +94,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	presence := c.config.View.GetPresence().RestrictToCoordinator(c.config.Name)
 	ready := presence.ListReady()
 	c.mu.Lock()
-	q := c.quotas[study.GetId()]
-	if q == nil || q.epoch != study.GetEpoch() || q.round != request.GetRound() {
-		q = c.newQuotaLocked(study, request.GetRound(), true)
-		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
-	}
+	q := c.getOpenQuotaLocked(study)
 	usage := request.GetUsage()
 	if s := q.shares[usage.GetProcessId()]; usage.GetSelectedCount() < s.limit && usage.GetReturnCount() <= s.returnCount {
 		// The request repeats one that was answered.
