@@ -95,6 +95,10 @@ func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float6
 			break
 		}
 		minOutlierCount = count
+		// An outlier far above the sum of all lower counts would mask each of them.
+		if i > 0 && float64(count) > maxMagnitudeRatio*prefixTotals[i-1] {
+			total = prefixTotals[i-1]
+		}
 	}
 	for mandate, count := range countsByMandate {
 		if count >= minOutlierCount {

@@ -61,6 +61,8 @@ func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
 		"several hidden":   {[]float32{1e12, 1e9, 1e6, 1e6}, 9, 0.1, []uint32{0, 1, 2, 3}},
 		"many large":       {append([]float32{1e9}, slices.Repeat([]float32{1e5}, 20)...), 99, 0.1, []uint32{0}},
 		"beside dominant":  {[]float32{20_000, 700, 700}, 5, 0.1, []uint32{0}},
+		"moderate masked":  {[]float32{1e9, 5000}, 9, 0.1, []uint32{0, 1}},
+		"unequal pair":     {[]float32{20_000, 800, 700}, 5, 0.1, []uint32{0}},
 		"within ratio":     {[]float32{640}, 9, 0.1, nil},
 		"small share":      {[]float32{1000}, 999, 0.1, nil},
 		"no majority":      {[]float32{1e6}, 1, 0.1, nil},
