@@ -244,9 +244,9 @@ func TestRemovedColumnIsNotReadUnderANewGrant(t *testing.T) {
 			_, err := p.Participate(t.Context())
 			return err
 		}
-		require.NoError(t, participateWithColumns("lead_1"))
 		require.NoError(t, participateWithColumns("lead_1", "lead_2"))
-		require.ErrorContains(t, participateWithColumns("lead_2", "lead_3"), "needs ReadColumns")
+		require.NoError(t, participateWithColumns("lead_1", "lead_2", "lead_3"))
+		require.ErrorContains(t, participateWithColumns("lead_2", "lead_3", "lead_4"), "needs ReadColumns")
 		require.Empty(t, p.readFields)
 		p.ReadColumns = func(protocol.Field) (string, error) { return "", nil }
 		mustSucceed(p.Participate(t.Context()))
