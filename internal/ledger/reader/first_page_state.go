@@ -32,7 +32,7 @@ func newFirstPageState(summary PatientSummary, timeMs int64) *firstPageState {
 	state := &firstPageState{timeMs: uint64(timeMs)}
 	for _, p := range summary.Participations {
 		study := firstPageStudy{p.Study.Id, p.Study.Terms.Version, p.Spent, uint8(p.Study.State), uint8(p.Study.ReviewState), 0}
-		if p.IsRetired {
+		if p.IsRetired || p.DeferralPosition != 0 {
 			study.retiredCount = 1
 		}
 		state.studies = append(state.studies, study)
@@ -89,6 +89,9 @@ func (s firstPageStudy) restoreParticipation(reader pebble.Reader, p *Participat
 	p.Study.State, p.Study.ReviewState = fedfencev1.StudyState(s.state), fedfencev1.ReviewState(s.reviewState)
 	if p.Exclusion.GetPosition() > position {
 		p.Exclusion = nil
+	}
+	if p.DeferralPosition > position {
+		p.DeferralPosition = 0
 	}
 	err := schema.ReadRow(reader, schema.GetTermsKey(s.id, s.termsVersion), func(value []byte) error { return schema.ParseMessage(schema.TermsTable, value, p.Study.Terms) })
 	if errors.Is(err, schema.ErrNotFound) {

@@ -35,7 +35,9 @@ type Participation struct {
 	Spent    uint64
 	// IsRetired is set if the patient's last mandate is active, but retired.
 	IsRetired bool
-	Exclusion *fedfencev1.Exclusion
+	// DeferralPosition is that of the approval that deferred the last mandate's retirement, or 0.
+	DeferralPosition uint64
+	Exclusion        *fedfencev1.Exclusion
 }
 
 // getCoverage describes an active mandate of the patient.
@@ -45,7 +47,7 @@ func (p Participation) getCoverage(mandate consent.Mandate, timeMs int64) fedfen
 		return fedfencev1.Coverage_COVERAGE_EXCLUDED
 	case !consent.GetPrivacy(p.Study.Terms).AllowsContribution(p.Spent):
 		return fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
-	case p.IsRetired || !mandate.CoversRound(consent.NewFutureRound(p.Study.Terms), timeMs):
+	case p.IsRetired || p.DeferralPosition != 0 || !mandate.CoversRound(consent.NewFutureRound(p.Study.Terms), timeMs):
 		return fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED
 	}
 	return fedfencev1.Coverage_COVERAGE_COVERING

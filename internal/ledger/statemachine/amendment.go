@@ -115,6 +115,7 @@ func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, ti
 			return nil
 		})
 		s.tableMutex.RLock()
+		covering.AndNot(s.mandates[studyID-1].deferred.intersectMandates(covering))
 		exhaustedCount := s.mandates[studyID-1].findExhausted(covering, consent.GetPrivacy(next)).GetCardinality()
 		s.tableMutex.RUnlock()
 		countUncovered := func(isEditorial bool) uint32 {

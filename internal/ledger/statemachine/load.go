@@ -83,7 +83,8 @@ func (s *store) loadTables() error {
 				summaries[shard] = grants[shard][i]
 			}
 			s.mandates[i].firstIndexes = buildFirstIndexes(summaries)
-			return errors.Join(s.mandates[i].loadSpent(s.db, entry.study), s.mandates[i].loadExclusions(s.db, entry.study.Id))
+			return errors.Join(s.mandates[i].loadSpent(s.db, entry.study), s.mandates[i].loadExclusions(s.db, entry.study.Id),
+				s.mandates[i].loadDeferredRetirements(s.db, entry.study.Id))
 		})
 	}
 	return group.Wait()

@@ -31,7 +31,7 @@ func (l *Ledger) CountMandates(study *fedfencev1.Study, timeMs int64) *fedfencev
 			counts.BudgetExhausted++
 		case consent.IsExpired(mandate.ExpiryMs, timeMs):
 			counts.Ended++
-		case mandate.CoversRound(round, timeMs):
+		case mandate.CoversRound(round, timeMs) && m.deferred[index] == 0:
 			counts.Covering++
 		default:
 			counts.SignatureRequired++

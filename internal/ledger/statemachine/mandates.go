@@ -33,6 +33,7 @@ type mandateTable struct {
 	maxSpent uint64
 	// exclusions has the excluded patients, by first index.
 	exclusions map[uint32]*fedfencev1.Exclusion
+	deferred   deferredRetirements
 }
 
 // getSpent returns the sum of the charges of the mandate's patient, or 0 for an unknown mandate.
@@ -201,7 +202,9 @@ func (t *transaction) retireMandates(studyID uint32, mandates *roaring.Bitmap, r
 	record.StudyId, record.Retired = studyID, mandates.ToArray()
 }
 
-// retireExhausted retires those of mandates to which the study's current terms allow no further contribution.
+// retireExhausted retires those of mandates to which the study's current terms allow no further contribution, or whose retirement was deferred.
 func (t *transaction) retireExhausted(studyID uint32, mandates *roaring.Bitmap, record *fedfencev1.Record) {
-	t.retireMandates(studyID, t.getMandates(studyID).findExhausted(mandates, consent.GetPrivacy(t.getStudy(studyID).Terms)), record)
+	m := t.getMandates(studyID)
+	exhausted := m.findExhausted(mandates, consent.GetPrivacy(t.getStudy(studyID).Terms))
+	t.retireMandates(studyID, roaring.Or(exhausted, m.deferred.intersectMandates(mandates)), record)
 }

@@ -116,17 +116,18 @@ func (log naiveLog) isExhausted(patient int, study uint32, terms *fedfencev1.Ter
 
 // IsRetired reports whether the grant at GrantPosition has at some time had no budget
 // left, or has been passed by terms that would cover it although the previous ones did not.
-func (log naiveLog) isRetired(grantPosition int) bool {
-	o, isDeferred := log[grantPosition-1], false
+// Approvals after openPosition, unless that is 0, do not count against its budget.
+func (log naiveLog) isRetired(grantPosition, openPosition int) bool {
+	o := log[grantPosition-1]
 	for position := grantPosition; position <= len(log) && !log[:position].endsWithSignatureRequest(o.study); position++ {
 		if last := log[position-1]; last.study != o.study || position > grantPosition && last.manifest == nil && !last.hasDecision(decisionApprove) {
 			continue
 		}
 		terms := log[:position].getTerms(o.study)
-		isExhausted, openPosition := log[:position].isExhausted(o.patient, o.study, terms), log.getOpenPosition(o.study)
+		isExhausted := log[:position].isExhausted(o.patient, o.study, terms)
 		// An approval does not lower the budget of the round that is still open.
-		isDeferred = isDeferred || isExhausted && grantPosition < openPosition && openPosition < position
-		if isExhausted != isDeferred || o.permitsTerms(terms) && !o.permitsTerms(log[:position-1].getTerms(o.study)) {
+		isDeferred := grantPosition < openPosition && openPosition < position
+		if isExhausted && !isDeferred || o.permitsTerms(terms) && !o.permitsTerms(log[:position-1].getTerms(o.study)) {
 			return true
 		}
 	}
@@ -164,7 +165,7 @@ func (log naiveLog) getCoverage(grantPosition int) fedfencev1.Coverage {
 	switch terms := log.getTerms(o.study); {
 	case log.isExhausted(o.patient, o.study, terms):
 		return fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
-	case !o.permitsTerms(terms) || log.isRetired(grantPosition) || log.findSignatureRequest(o.study, grantPosition) != 0:
+	case !o.permitsTerms(terms) || log.isRetired(grantPosition, 0) || log.findSignatureRequest(o.study, grantPosition) != 0:
 		return fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED
 	}
 	return fedfencev1.Coverage_COVERAGE_COVERING

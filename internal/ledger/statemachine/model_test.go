@@ -101,7 +101,7 @@ func (log naiveLog) coversTerms(study, index uint32, terms *fedfencev1.Terms, ti
 	}
 	o := log[grants[index]-1]
 	return log.getPreviousPosition(o.patient, study) == uint64(grants[index]) && timeMs+250 < o.grant.ExpiryMs &&
-		o.permitsTerms(terms) && !log.isExhausted(o.patient, study, terms) && !log.isRetired(grants[index])
+		o.permitsTerms(terms) && !log.isExhausted(o.patient, study, terms) && !log.isRetired(grants[index], log.getOpenPosition(study))
 }
 
 func (o operation) permitsTerms(terms *fedfencev1.Terms) bool {

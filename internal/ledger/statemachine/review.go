@@ -118,7 +118,9 @@ func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, re
 	next.ConsentPosition, next.ApprovalPosition, next.ApprovalTimeMs, next.Editorial = t.Position, t.Position, t.TimeMs, isEditorial
 	if consent.IsPublic(study) && protocol.KeepsConsent(parseStoredTerms(study.Terms), terms, isEditorial) {
 		next.ConsentPosition = study.Terms.ConsentPosition
-		t.retireMandates(study.Id, t.findRetiredByNarrowing(study, next), record)
+		retired, deferred := t.findRetiredByNarrowing(study, next)
+		t.retireMandates(study.Id, retired, record)
+		t.deferRetirements(study.Id, deferred)
 	}
 	if study.ReviewState != reviewSuspended {
 		study.ReviewState = reviewApproved
@@ -130,18 +132,20 @@ func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, re
 // findRetiredByNarrowing returns the mandates that would cover the narrower terms
 // next, but have no budget left under them, or did not cover the current terms.
 // Those patients were told that they contribute nothing until they sign again.
-func (r rules) findRetiredByNarrowing(study *fedfencev1.Study, next *fedfencev1.Terms) *roaring.Bitmap {
+// The mandates in deferred still cover the open round.
+func (r rules) findRetiredByNarrowing(study *fedfencev1.Study, next *fedfencev1.Terms) (retired, deferred *roaring.Bitmap) {
 	mandates, covering := r.getMandates(study.Id), r.findCoveringMandates(study.Id, next)
-	retired := mandates.active.FindUncovered(covering, consent.NewFutureRound(study.Terms), r.TimeMs)
+	retired = mandates.active.FindUncovered(covering, consent.NewFutureRound(study.Terms), r.TimeMs)
 	exhausted := mandates.findExhausted(covering, consent.GetPrivacy(next))
 	if r.ClusterVersion >= QuotaClusterVersion {
 		// A lower charge must not revive a mandate that awaits its retirement.
-		retired.Or(roaring.AndNot(mandates.findExhausted(covering, consent.GetPrivacy(study.Terms)), exhausted))
+		revived := roaring.AndNot(mandates.findExhausted(covering, consent.GetPrivacy(study.Terms)), exhausted)
 		if study.LastRound.GetState() == roundOpen {
-			return retired // That round keeps its own budget, and openRound retires the exhausted mandates.
+			return retired, revived // That round keeps its own budget, and openRound retires the exhausted mandates.
 		}
+		retired.Or(revived)
 	}
-	return roaring.Or(retired, exhausted)
+	return roaring.Or(retired, exhausted), roaring.New()
 }
 
 // findCoveringMandates returns the mandates that would cover a future round under terms, whatever they have spent.

@@ -53,6 +53,7 @@ func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummar
 			summary.Participations = append(summary.Participations, reader.Participation{
 				Study: r.getStudy(link.study), Index: link.index, Position: link.position, IsActive: link.isActive, Spent: mandates.getSpent(link.index),
 				IsRetired: link.isActive && !mandates.active.ContainsMandate(link.index), Exclusion: mandates.getExclusion(link.index),
+				DeferralPosition: mandates.deferred[link.index],
 			})
 		}
 	}

@@ -15,7 +15,7 @@ func (r rules) areBudgetsSpent(study *fedfencev1.Study) bool {
 	}
 	round, missingCount := consent.NewFutureRound(study.Terms), study.Terms.MinContributorCount
 	for index, mandate := range mandates.active.IterateActiveMandates() {
-		if mandate.CoversRound(round, r.TimeMs) && limits.AllowsContribution(mandates.getSpent(index)) {
+		if mandate.CoversRound(round, r.TimeMs) && limits.AllowsContribution(mandates.getSpent(index)) && mandates.deferred[index] == 0 {
 			if missingCount--; missingCount == 0 {
 				return false
 			}

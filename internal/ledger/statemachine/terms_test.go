@@ -368,17 +368,7 @@ func TestRevocationOfAnUnknownStudyStaysRejected(t *testing.T) {
 
 func TestLowerBudgetAppliesFromTheNextRound(t *testing.T) {
 	lower := newTerms(scopes[0], protocol.Privacy{Budget: 12, Charge: 5}, "")
-	for name, newRetirement := range map[string]func(script) operation{
-		"publication": func(s script) operation { return s.newPublication(0) },
-		"next round": func(s script) operation {
-			require.Empty(s.t, s.requireAccepted(s.newAbort(privateStudy)).Retired)
-			return s.newRoundStep(privateStudy)
-		},
-		"lower charge": func(s script) operation {
-			s.requireAccepted(s.newAmendment(privateStudy, encodeTerms(0, newTerms(scopes[0], protocol.Privacy{Budget: 12, Charge: 1}, ""))))
-			return s.newReview(privateStudy, decisionApprove, false)
-		},
-	} {
+	for name, newRetirement := range retirementOperations {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
 			s.requireAccepted(s.newPublication(0))
@@ -388,4 +378,32 @@ func TestLowerBudgetAppliesFromTheNextRound(t *testing.T) {
 			require.Equal(t, listDerivedRows(t, s.ledger), listDerivedRows(t, s.replayRecords(t)))
 		})
 	}
+}
+
+func TestLowerChargeNeitherRevivesAMandateNorExcludesItFromTheOpenRound(t *testing.T) {
+	for name, newRetirement := range retirementOperations {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireAccepted(s.newPublication(0))
+			s.requireAccepted(s.newRoundStep(privateStudy))
+			for _, charge := range []uint64{5, 2, 1} {
+				s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 12, Charge: charge}, ""), false)
+				s.restartLedger()
+				require.Zero(t, s.ledger.CountMandates(s.ledger.getHead().getStudy(privateStudy), 0).Covering)
+			}
+			require.Equal(t, fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED, s.readAudit(t, 0, 0, func() {}).Mandates[0].Coverage)
+			require.Equal(t, []uint32{0}, s.requireAccepted(newRetirement(s)).Retired)
+			require.Equal(t, listDerivedRows(t, s.ledger), listDerivedRows(t, s.replayRecords(t)))
+			s.requireFenced(0)
+		})
+	}
+}
+
+// retirementOperations return the operation that retires the mandates which an approval left to the open round.
+var retirementOperations = map[string]func(script) operation{
+	"publication": func(s script) operation { return s.newPublication(0) },
+	"next round": func(s script) operation {
+		require.Empty(s.t, s.requireAccepted(s.newAbort(privateStudy)).Retired)
+		return s.newRoundStep(privateStudy)
+	},
 }
