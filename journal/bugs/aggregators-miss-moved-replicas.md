@@ -5,5 +5,6 @@
 - **Symptom:** After the documented move of all replicas, no round opened.
 - **Cause:** An aggregator read `cluster.json` only at its start.
 - **Fix:** It reads the file every second while its view is stale.
-- **Test:** `TestAggregatorFindsReplacedAndMovedReplicas` calls the new code, so only the tester's script was seen to fail without the fix.
+- **Test:** `TestAggregatorFindsReplacedAndMovedReplicas`.
+  It fails if `LoadReplicaList` omits the replicas of `cluster.json`.
 - **Cost:** None known.

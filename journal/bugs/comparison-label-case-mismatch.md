@@ -5,5 +5,6 @@
 - **Symptom:** 0 true labels instead of 3.
 - **Cause:** every other text compared as false.
 - **Fix:** `checkComparable` refuses a cell that differs only in spelling, and names its line.
-- **Test:** `TestUnknownLabelIsNeitherTrueNorFalse`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestUnknownLabelIsNeitherTrueNorFalse`. The case failed at 1f132b5.
+  The test fails without `checkComparable`.
 - **Cost:** none.

@@ -5,5 +5,6 @@
 - **Symptom:** A participant without `ReadColumns` uploaded charged zeros in every round.
 - **Cause:** The check followed the charge, although it needs no patient data.
 - **Fix:** `checkCapabilities` precedes the charge.
-- **Test:** `TestRemovedColumnIsNotRead` now also requires that nothing is uploaded. Only the case was run without the fix.
+- **Test:** `TestRemovedColumnIsNotRead` now also requires that nothing is uploaded.
+  It fails if the error of `checkCapabilities` is ignored.
 - **Cost:** None.

@@ -5,5 +5,6 @@
 - **Symptom:** the header of a concatenated file got an invitation.
 - **Cause:** the mark made it differ from the first header.
 - **Fix:** a repeated header is recognized with the mark too.
-- **Test:** `TestRepeatedHeaderIsNoPatient`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestRepeatedHeaderIsNoPatient`. The case failed at 1f132b5.
+  The test fails if a later line keeps its byte order mark.
 - **Cost:** none.

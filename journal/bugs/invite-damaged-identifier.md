@@ -5,5 +5,6 @@
 - **Symptom:** each got an account, without a message.
 - **Cause:** any text was an identifier.
 - **Fix:** `addIdentifier` refuses what a spreadsheet has damaged, and names the line.
-- **Test:** `TestDamagedIdentifierIsRefused`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestDamagedIdentifierIsRefused`. The case failed at 1f132b5.
+  The test fails without `damagedPattern`.
 - **Cost:** none.

@@ -5,5 +5,6 @@
 - **Symptom:** both rows were invited.
 - **Cause:** identifiers were compared exactly.
 - **Fix:** `addIdentifier` refuses two spellings of one identifier, and names both lines.
-- **Test:** `TestSpellingsOfOneIdentifierAreRefused`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestSpellingsOfOneIdentifierAreRefused`. The case failed at 1f132b5.
+  The test fails if only equal identifiers are refused.
 - **Cost:** none.

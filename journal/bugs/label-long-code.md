@@ -5,5 +5,6 @@
 - **Symptom:** `concept = 45000004` matched adjacent codes.
 - **Cause:** the cell was rounded to float32 first.
 - **Fix:** `compareCell` compares the cell's text.
-- **Test:** `TestLabelComparesALongCodeExactly`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestLabelComparesALongCodeExactly`. The case failed at 1f132b5.
+  The test fails if `compareCell` compares float32 values.
 - **Cost:** none.

@@ -5,5 +5,6 @@
 - **Symptom:** Unlimited studies and amendments. `CreateStudy` is now refused after 62 large studies, and `AmendTerms` is throttled to 1.7 calls a second.
 - **Cause:** No quota applied to a researcher's commands.
 - **Fix:** Quotas per credential holder, and a limit on unapproved studies in the ledger (03b5111).
-- **Test:** `TestCommandsAreChargedBeforeTheyAreProposed` and `TestUnapprovedStudiesOfOneOwnerAreBounded`. The case passes. The tests were not run without the fix.
+- **Test:** `TestCommandsAreChargedBeforeTheyAreProposed` and `TestUnapprovedStudiesOfOneOwnerAreBounded`. The case passes.
+  Both tests fail without the researcher's quota and the limit on unapproved studies.
 - **Cost:** The quotas in `docs/limits.md`.

@@ -5,5 +5,6 @@
 - **Symptom:** By the code, it could miss a file that was deleted during the wait.
 - **Cause:** All polls shared one check.
 - **Fix:** A poll that finds no obstacle is confirmed by one with a new check.
-- **Test:** `TestSafeToStopFindsAFileThatIsDeletedDuringTheWait` and `TestSafeToStopWaitsForACheckThatOutlastsItsTimeout`. They call the new loop, so they were not run without the fix.
+- **Test:** `TestSafeToStopFindsAFileThatIsDeletedDuringTheWait` and `TestSafeToStopWaitsForACheckThatOutlastsItsTimeout`.
+  Without the confirming check, the first fails and the second passes.
 - **Cost:** One more check after a wait.

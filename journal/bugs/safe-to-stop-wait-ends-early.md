@@ -5,5 +5,6 @@
 - **Symptom:** Without a majority it exited after 33 s, and printed no JSON.
 - **Cause:** Any error ended the loop.
 - **Fix:** Each check has its own timeout, and a missing majority is one of the reasons.
-- **Test:** `TestStatusAndSafeToStopOutlastTheTimeoutWithoutAMajority`. Only the case was run without this fix.
+- **Test:** `TestStatusAndSafeToStopOutlastTheTimeoutWithoutAMajority`.
+  It fails if a missing majority ends the wait.
 - **Cost:** None.

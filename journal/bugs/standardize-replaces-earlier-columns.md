@@ -6,4 +6,5 @@
 - **Cause:** a model holds one persistent result.
 - **Fix:** the command refuses a standardization that omits a standardized column, and names it.
 - **Test:** `TestStudyWithoutASampleRunsFromStatisticsToEvaluation`. The case failed without the fix.
+  The test fails without the refusal.
 - **Cost:** none.

@@ -6,5 +6,6 @@
 - **Cause:** The statement took the replica's running clock as the end of its source, but an entry gets its time before it is committed.
 - **Fix:** `GetClusterInfo` with `commits_time` commits an entry without commands, and returns the applied ledger time. Times never decrease, so every earlier version is then readable.
   The applied time alone was rejected on paper: an idle ledger would never cover its last version. The client treats a replica that ignores the field as unavailable.
-- **Test:** `TestCommittedTimeIsCurrentInAnIdleLedger` and `TestCommitTimeAdvancesTheStateWithoutARecord` use the new call, so neither ran without the fix.
+- **Test:** `TestCommittedTimeIsCurrentInAnIdleLedger` and `TestCommitTimeAdvancesTheStateWithoutARecord`.
+  The first fails if the replica ignores `commits_time`. The second needs the new call, so it was not run without the fix.
 - **Cost:** A live statement takes 50 ms and one commit longer, and needs an upgraded replica. Callers can cause at most 20 empty entries a second on each replica.

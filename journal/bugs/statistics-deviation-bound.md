@@ -5,5 +5,6 @@
 - **Symptom:** values between 0 and 10 had a deviation above 5.
 - **Cause:** the noisy variance was not bounded.
 - **Fix:** `estimateMoments` applies the Bhatia-Davis bound.
-- **Test:** `TestNoisyStatisticsArePossibleForTheirRange`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestNoisyStatisticsArePossibleForTheirRange`. The case failed at 1f132b5.
+  The test fails without the bounds in `estimateMoments`.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** devices hold only `false` and `true` for that column, and the command accepted a range.
 - **Fix:** a range for any column of text is refused before a round is paid, as are categories that the column cannot have.
 - **Test:** `TestOnlyAColumnOfNumbersHasARange` and `TestStudyWithoutASampleRunsFromStatisticsToEvaluation`. The case failed without the fix.
+  Both tests fail if `CheckNumericColumn` refuses nothing.
 - **Cost:** none.
