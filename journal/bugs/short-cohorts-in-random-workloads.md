@@ -4,8 +4,8 @@
 - **Found by:** `TestCohortsFillInRandomWorkloads` with `-seed-count 2000`, and unseeded runs of `TestEveryCohortFillsInTheFirstHalfOfItsRound`.
 - **Symptom:** A round selects less than 99% in its first half. Such runs fell from 11 to 3 in the first 2,000 workloads, from 42 to 17 in the first 6,000, and from 29 to 13 in 4,000 more that were not used for the fixes.
 - **Cause:** See the tables.
-- **Fix:** Six of ten causes. Failed attempts, in the first 6,000 workloads: moving a repeated appointment only away from the round's start left 44 short runs. Moving it to a fifth of the round, with a shorter window for small studies, left 17, two of them with larger deficits. The margin in every study failed three other tests. A margin for the refusals of other aggregators changed no result, and nor did standby at three standard deviations.
-- **Test:** Both tests also run seeds that failed before. `TestKnownBugShortCohortsInRandomWorkloads` expects five seeds to fail. `-jitter-seed-count` varies the appointments and the retry delays, which now come from the aggregator's own code. The last open cause has no test, because any change of the simulation's messages moves its seeds.
+- **Fix:** Seven of ten causes. Failed attempts, in the first 6,000 workloads: moving a repeated appointment only away from the round's start left 44 short runs. Moving it to a fifth of the round, with a shorter window for small studies, left 17, two of them with larger deficits. The margin in every study failed three other tests. A margin for the refusals of other aggregators changed no result, and nor did standby at three standard deviations.
+- **Test:** Both tests also run seeds that failed before. `TestKnownBugShortCohortsInRandomWorkloads` expects five seeds to fail. `-jitter-seed-count` varies the appointments and the retry delays, which now come from the aggregator's own code. `TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit` fails without the repeated recount.
 - **Cost:** In a study's first rounds, and while always-on devices are absent, turns leave up to half of the window free. By calculation, that raises the peak rate of check-ins by up to 2.4 times in rounds of about 1 s, and by 8% for a turn ten rounds of 30 s ahead. Check-ins per selection stayed at 1.30.
 
 ## Fixed causes
@@ -18,6 +18,7 @@
 | One round's high attendance booked patients far ahead | 3512, 4218, 5950 | The margin also allows for the error of that sample |
 | After `unavailable`, a retry of up to 500 ms missed the first half of a 1 s round | Jitter 86 | The delay is at most 100 ms plus an eighth of the round |
 | An aggregator's start [capped the lead](short-cohorts-after-graceful-restarts.md), although nobody was about to return | Jitter 45 | See there |
+| One device checks in at two aggregators at once, and takes two of the last units of quota. The final recount did not see a unit in transit | 4 of 3,000 runs on production aggregators, each short by one device | While quota is in transit, the coordinator withholds `cohort_full` and recounts, at most 8 more times in a round |
 
 ## Open causes
 
@@ -26,4 +27,3 @@
 | A study needs every online patient, and one revokes between the round's quarter, where supply is counted, and the appointment | 239, 942 | All appointments would have to fit between the margin and the quarter |
 | In rounds of about 1 s, an appointment that is missed many times drifts out of the first half | 2657, 4427 | An offline device cannot learn when rounds open |
 | A storm takes more patients than the standby replaces. This was not traced | 2111 | Overbooking is [limited](../full-cohorts.md#dropped) to 1.25 cohorts |
-| One device checks in at two aggregators at once, and takes two of the last units of quota. The final recount does not see a unit that is still in transit | 4 of 3,000 runs on production aggregators, each short by one device | Not attempted. It needs a further recount, and `cohort_full` is final at an aggregator |

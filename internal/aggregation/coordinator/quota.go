@@ -25,6 +25,9 @@ const inheritTimeout = 10 * time.Second
 // maxUnreportedMs is twice the longest interval between a coordinator's pushes, because a cohort arrives within half of its round.
 const maxUnreportedMs = 1000
 
+// maxRepeatedRecountCount bounds the recounts of a round that wait for quota in transit, which may never be used.
+const maxRepeatedRecountCount = 8
+
 // quota divides one round's cohort among aggregator processes. A process that cannot be asked
 // counts as having used its whole limit, so a failure makes a cohort too small rather than too large.
 type quota struct {
@@ -34,7 +37,8 @@ type quota struct {
 	inherited   bool
 	inheritedAt time.Time
 	// isCounted is set by a recount, until the next block.
-	isCounted bool
+	isCounted            bool
+	repeatedRecountCount int
 	// duplicateCount is the part of the usage that selected a mandate again at another process.
 	duplicateCount uint32
 	shares         map[uint64]share
@@ -126,6 +130,12 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 			q.inheritLimits(usages, isComplete)
 		}
 		q.reclaimUnusedQuota(usages, isOversubscribed)
+		// Quota in transit may select a duplicate. A silent peer would delay each repetition by its timeout.
+		if len(usages) == len(peers) && q.repeatedRecountCount < maxRepeatedRecountCount &&
+			q.countRemaining() == 0 && slices.ContainsFunc(usages, q.hasQuotaInTransit) {
+			q.isCounted = false
+			q.repeatedRecountCount++
+		}
 	}
 	defer c.mu.Unlock()
 	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
@@ -216,7 +226,13 @@ func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage, isOversubscr
 	q.isCounted, q.duplicateCount = true, uint32(selectedCount-selected.GetCardinality())
 }
 
-// grantBlock hands out a block that shrinks, down to one, as the quota runs out.
+// hasQuotaInTransit reports whether a recount left a process more quota than it had used.
+func (q *quota) hasQuotaInTransit(usage *fedfencev1.QuotaUsage) bool {
+	return q.shares[usage.GetProcessId()].limit > usage.GetSelectedCount()
+}
+
+// grantBlock hands out a block that shrinks, down to one, as the quota runs out. While a
+// recount is needed, the response has neither a block nor cohort_full, so the process asks again.
 func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.RequestQuotaResponse {
 	// maxBlockDivisor bounds the part of a cohort that is lost if all processes crash with their blocks unused.
 	const maxBlockDivisor = 8
@@ -227,7 +243,7 @@ func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.Requ
 		s := q.shares[process]
 		q.shares[process], q.isCounted = share{limit: s.limit + block, unconfirmed: block - 1, returnCount: s.returnCount}, false
 	}
-	return q.newResponse(process, remaining == 0)
+	return q.newResponse(process, remaining == 0 && !q.needsRecount())
 }
 
 func (q *quota) newResponse(process uint64, isFull bool) *fedfencev1.RequestQuotaResponse {

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 // quotaEnvironment answers ReturnQuota for the aggregators in usages.
@@ -104,4 +106,35 @@ func TestRoundFillsIfItsOpenerStopsBeforeItReportsAnyQuota(t *testing.T) {
 		usage.SelectedCount, isFull = response.GetSelectedLimit(), response.GetCohortFull()
 	}
 	require.EqualValues(t, cohortSize-cohortSize/30, usage.GetSelectedCount())
+}
+
+func TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit(t *testing.T) {
+	for _, isQuotaUsed := range []bool{true, false} {
+		duplicate := consent.MarshalBitmap(roaring.BitmapOf(0))
+		environment := &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{
+			"successor": {ProcessId: 1, SelectedCount: 1, Selected: duplicate, ReturnCount: 1},
+			"other":     {ProcessId: 2, ReturnCount: 1},
+		}}
+		if isQuotaUsed {
+			environment.afterReturn = func() {
+				environment.usages["other"] = &fedfencev1.QuotaUsage{ProcessId: 2, SelectedCount: 1, Selected: duplicate, ReturnCount: 2}
+			}
+		}
+		c := newOversubscribedCoordinator(t, environment, 2)
+		presences := []*fedfencev1.AggregatorPresence{{Name: "other"}, {Name: "successor"}}
+		c.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: presences}, time.Unix(1, 0), time.Unix(1, 0))
+		c.startQuota(c.config.View.GetStudy(1), 1)
+		requestQuota := func(usage *fedfencev1.QuotaUsage) *fedfencev1.RequestQuotaResponse {
+			response, err := c.GrantQuota(t.Context(), &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: usage})
+			require.NoError(t, err)
+			return response
+		}
+		response := requestQuota(&fedfencev1.QuotaUsage{ProcessId: 1})
+		requestQuota(&fedfencev1.QuotaUsage{ProcessId: 2})
+		for requestCount := 0; response.GetSelectedLimit() == 1 && !response.GetCohortFull(); requestCount++ {
+			require.Less(t, requestCount, 20, "quota that is never used must not cause recounts forever")
+			response = requestQuota(environment.usages["successor"])
+		}
+		require.Equal(t, !isQuotaUsed, response.GetCohortFull())
+	}
 }
