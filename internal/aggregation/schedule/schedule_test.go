@@ -290,16 +290,21 @@ func TestOutageInEveryRoundDoesNotStopAMostlyAbsentStudy(t *testing.T) {
 	}
 }
 
+// runBriefOutages returns the results by round number. Servers restart in each round with round%7 == 6.
+func runBriefOutages(seed uint64) []roundResult {
+	s := scenario{patientCount: 125, cohortSize: 100, roundCount: 40, availability: 1, durationMs: 2000, maxLagMs: 20, maxOpenDelayMs: 30}
+	s.onOpen = func(e *exchange, round int) {
+		if e.isDown = round%7 == 6; e.isDown {
+			e.addEvent(e.nowMs+s.durationMs/8, func() { e.endOutage(true) })
+		}
+	}
+	return runScenario(s, seed).rounds[:s.roundCount+1]
+}
+
 func TestCohortOfMostPatientsNearlyFillsAfterBriefOutages(t *testing.T) {
 	for seed := range uint64(10) {
-		s := scenario{patientCount: 125, cohortSize: 100, roundCount: 40, availability: 1, durationMs: 2000, maxLagMs: 20, maxOpenDelayMs: 30}
-		s.onOpen = func(e *exchange, round int) {
-			if e.isDown = round%7 == 6; e.isDown {
-				e.addEvent(e.nowMs+s.durationMs/8, func() { e.endOutage(true) })
-			}
-		}
-		rounds := runScenario(s, seed).rounds
-		for round := 1; round <= s.roundCount; round++ {
+		rounds := runBriefOutages(seed)
+		for round := 1; round < len(rounds); round++ {
 			if round%7 != 6 {
 				require.GreaterOrEqual(t, rounds[round].firstHalfCount, 95, "round %d with seed %d: %v", round, seed, rounds)
 			}
