@@ -66,6 +66,7 @@ type Aggregator struct {
 
 	scheduleKey  atomic.Pointer[schedule.Key]
 	benchmarkKey schedule.Key
+	usedTokens   usedTokens
 	meter        schedule.Meter
 	// freshTimeMs is the latest time at which BookingSync found the view fresh.
 	freshTimeMs atomic.Int64

@@ -65,7 +65,8 @@ func (a *Aggregator) declinesToken(encrypted []byte) bool {
 	}
 	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(token.StudyID)
-	if isValid := isFirst && study.GetBenchmarkCluster() || isSecret && token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()); !isValid {
+	isRedeemed := isSecret && a.usedTokens.redeemToken(token, encrypted, timeMs, study.GetConfig().GetDurationMs())
+	if isValid := isFirst && study.GetBenchmarkCluster() || isRedeemed; !isValid {
 		return !a.meter.HasHandshakeCapacity(timeMs)
 	}
 	if !fresh || study == nil {

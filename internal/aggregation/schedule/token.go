@@ -26,11 +26,17 @@ const (
 	distantStandbyKind
 )
 
-// IsCurrent reports whether nowMs is near the token's appointment. An observer who could
-// replay a token later would learn the times of the study's rounds from the replies.
-func (t Token) IsCurrent(nowMs int64, durationMs uint32) bool {
-	ageMs := int64(int32(uint32(nowMs) - t.timeMs))
-	return max(ageMs, -ageMs) <= int64(durationMs/4)+tokenNonceMask
+// standbyValidityMs is the same in every study, because an observer who has a standby token can measure it.
+const standbyValidityMs = 7500
+
+// GetExpiry returns the last time at which the token is valid, and whether nowMs is near enough to its appointment.
+// An observer who could replay a token later would learn the times of the study's rounds from the replies.
+func (t Token) GetExpiry(nowMs int64, durationMs uint32) (expiryMs int64, isCurrent bool) {
+	ageMs, validityMs := int64(int32(uint32(nowMs)-t.timeMs)), int64(durationMs/4)+tokenNonceMask
+	if t.IsStandby {
+		validityMs = standbyValidityMs + tokenNonceMask
+	}
+	return nowMs - ageMs + validityMs, max(ageMs, -ageMs) <= validityMs
 }
 
 // AddTokens encrypts a Token for each standby appointment, or else for the turn, in a reply at nowMs.

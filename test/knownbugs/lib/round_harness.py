@@ -185,19 +185,6 @@ class Cluster:
         process.wait()
 
 
-def format_study_file(name, round_duration, cohort_size, min_contributors=20, extra_keys=""):
-    return f"""name: {name}
-title: Test study
-terms: {{purpose: health_research, currency: USD, description: Test., privacy: none}}
-schedule: {{round_duration: {round_duration}}}
-cohort_size: {cohort_size}
-min_contributors: {min_contributors}
-clip_norm: 1.0
-model: {{architecture: logistic, preset: ecg_beats}}
-{extra_keys}
-"""
-
-
 def print_rounds(rounds):
     for item in rounds:
         print(
