@@ -1,4 +1,4 @@
-"""Delivers a duplicate of a grant that got BAD_SIGNATURE, after its patient was enrolled."""
+"""Resends a grant that got BAD_SIGNATURE beyond the limit of stored rejections, after its patient was enrolled."""
 
 import copy
 import os
@@ -12,13 +12,15 @@ def test_case(cluster, is_control):
     cluster.start_nodes()
     study, unenrolled = cluster.create_study("first", build_terms(), CONFIG), copy.copy(Patient(cluster))
     unenrolled.id = os.urandom(16)
+    for _ in range(0 if is_control else 5):
+        forgeries = [unenrolled.sign_revocation(0) for _ in range(1000)]
+        cluster.require_call("PatientService/WriteBatch", {"writes": forgeries})
     request = {"write": unenrolled.sign_grant(study)}
     _, response = cluster.call_procedure("PatientService/Write", request)
     if response.get("code") != "unauthenticated":
         raise SetupError(f"the grant got {response}, expected a final rejection")
-    if not is_control:
-        enrollment = {"patientId": encode_base64(unenrolled.id), "publicKey": encode_base64(unenrolled.key.public_key)}
-        cluster.require_call("RegistrarService/EnrollPatients", {"enrollments": [enrollment]}, "registrar")
+    enrollment = {"patientId": encode_base64(unenrolled.id), "publicKey": encode_base64(unenrolled.key.public_key)}
+    cluster.require_call("RegistrarService/EnrollPatients", {"enrollments": [enrollment]}, "registrar")
     status, _ = cluster.call_procedure("PatientService/Write", request)
     return status != 200, f"a copy of the rejected grant got HTTP status {status}"
 

@@ -31,6 +31,8 @@ type patientRequest struct {
 	// payload is authentic if rejection is nil.
 	payload   protocol.Payload
 	rejection *fedfencev1.Rejection
+	// isKeyUnknown reports that the ledger had no key to verify the signature with.
+	isKeyUnknown bool
 	// readErr is a failure to read the patient's key.
 	readErr error
 }
@@ -128,7 +130,7 @@ func (s *server) verifyBatch(requests []*patientRequest) {
 // loadSignedMessage reads the signer's key. Without one it rejects request, and uses dummyKey.
 func (s *server) loadSignedMessage(request *patientRequest) protocol.SignedMessage {
 	key, err := s.ledger.GetSigningKey(request.payload, request.signed.GetSignerKey())
-	request.rejection, request.readErr = nil, nil
+	request.rejection, request.readErr, request.isKeyUnknown = nil, nil, err != nil
 	if err != nil {
 		key, request.rejection = dummyKey, badSignature
 		if !errors.Is(err, statemachine.ErrNotFound) {

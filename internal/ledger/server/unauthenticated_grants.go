@@ -13,7 +13,7 @@ import (
 var unstoredBadSignature = newRejection(fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED,
 	"the ledger stores no further rejection, so the write waits until this cause ends: %s", badSignature.GetMessage())
 
-// awaitsAuthorization reports whether request is a write that only the authorization of its signer_key would make authentic.
+// awaitsAuthorization reports whether request is a rejected write without a signer_key, or one that the authorization of its signer_key would make authentic.
 // Any other signature with a signer_key is invalid forever, so a forged copy cannot block the authentic write.
 func awaitsAuthorization(request *patientRequest) bool {
 	if request.rejection != badSignature {
@@ -30,10 +30,24 @@ func awaitsAuthorization(request *patientRequest) bool {
 		return false
 	}
 	key := protocol.PublicKey(request.signed.GetSignerKey())
-	return len(key) > 0 && key.Verify(request.signed.GetPayload(), request.signed.GetSignature())
+	return len(key) == 0 || key.Verify(request.signed.GetPayload(), request.signed.GetSignature())
+}
+
+func (r *patientRequest) hasSignerKey() bool { return len(r.signed.GetSignerKey()) > 0 }
+
+// getRejectedWrite returns the write whose rejection the ledger stores for r.
+//
+// A forgery for an enrolled key is stored too, or the latency would disclose the enrollment.
+// It gets an invalid signer_key, so that it cannot block the authentic write.
+func (r *patientRequest) getRejectedWrite() *fedfencev1.SignedPayload {
+	if r.hasSignerKey() || r.isKeyUnknown {
+		return r.signed
+	}
+	return &fedfencev1.SignedPayload{Payload: r.signed.GetPayload(), SignerKey: []byte{0}}
 }
 
 // storeGrantRejections makes the rejection of each write that awaitsAuthorization final, or marks it as not final.
+// Beyond its limit, a write without a signer_key keeps badSignature: see journal/bugs/unauthenticated-write-applies-later.md.
 func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRequest) error {
 	var failed []*patientRequest
 	for _, request := range requests {
@@ -43,6 +57,13 @@ func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRe
 	}
 	if len(failed) == 0 || s.ledger.GetState().ClusterVersion < statemachine.QuotaClusterVersion {
 		return nil
+	}
+	if canStore, err := s.ledger.CanStoreGrantRejection(false); err != nil {
+		return err
+	} else if !canStore {
+		if failed = slices.DeleteFunc(failed, func(request *patientRequest) bool { return !request.hasSignerKey() }); len(failed) == 0 {
+			return nil
+		}
 	}
 	if err := s.commitGrantRejections(ctx, failed); err != nil {
 		return err
@@ -63,7 +84,7 @@ func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRe
 
 // commitGrantRejections returns once the local ledger has applied the rejections that it can store.
 func (s *server) commitGrantRejections(ctx context.Context, failed []*patientRequest) error {
-	if canStore, err := s.ledger.CanStoreGrantRejection(); !canStore || err != nil {
+	if canStore, err := s.ledger.CanStoreGrantRejection(true); !canStore || err != nil {
 		return err
 	}
 	unstored, err := s.listUnstoredGrants(failed)
@@ -72,7 +93,7 @@ func (s *server) commitGrantRejections(ctx context.Context, failed []*patientReq
 	}
 	commands := make([]*fedfencev1.Command, len(unstored))
 	for i, request := range unstored {
-		commands[i] = statemachine.NewGrantRejection(request.signed)
+		commands[i] = statemachine.NewGrantRejection(request.getRejectedWrite())
 	}
 	if _, err := s.proposeCommands(ctx, commands...); err != nil {
 		return err
@@ -82,7 +103,7 @@ func (s *server) commitGrantRejections(ctx context.Context, failed []*patientReq
 
 func (s *server) listUnstoredGrants(failed []*patientRequest) (unstored []*patientRequest, err error) {
 	for _, request := range failed {
-		if isStored, err := s.ledger.HasFailedAuthentication(request.signed); err != nil {
+		if isStored, err := s.ledger.HasFailedAuthentication(request.getRejectedWrite()); err != nil {
 			return nil, err
 		} else if !isStored {
 			unstored = append(unstored, request)

@@ -107,3 +107,34 @@ func TestUnauthenticatedGrantBeyondTheLimitGetsNoFinalAnswer(t *testing.T) {
 		requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
 	}
 }
+
+func TestWriteThatPrecededItsEnrollmentStaysRejectedWithAnySignature(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	patient := c.newPatient(protocol.P256)
+	writes := map[string]*fedfencev1.SignedPayload{
+		"grant":         patient.signGrant(0),
+		"revocation":    patient.signPayload(&protocol.Revocation{Header: patient.newHeader()}),
+		"authorization": patient.signPayload(&protocol.KeyAuthorization{Header: patient.newHeader(), Key: c.newPatient(protocol.P256).key.PublicKey()}),
+	}
+	assertRejected := func(index int) {
+		for name, write := range writes {
+			signature, err := patient.key.Sign(write.GetPayload())
+			require.NoError(t, err)
+			_, err = c.sendWrite(index, &fedfencev1.SignedPayload{Payload: write.GetPayload(), Signature: signature})
+			assert.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), "%s: %v", name, err)
+		}
+	}
+	assertRejected(0)
+	c.enrollPatients(patient)
+	assertRejected(2)
+
+	revocation := patient.signPayload(&protocol.Revocation{Header: patient.newHeader()})
+	forged := proto.CloneOf(revocation)
+	forged.Signature[protocol.SignatureSize-1]++
+	_, err := c.sendWrite(1, forged)
+	requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
+	_, err = c.sendWrite(0, revocation)
+	require.NoError(t, err, "a forged copy must not block the authentic revocation")
+}

@@ -203,7 +203,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	switch {
 	case err != nil:
 	case isUnauthenticated:
-		rejection = newRejection(reasonBadSignature, "this write was rejected before its signer_key was authorized, which is final: sign one with a new nonce")
+		rejection = newRejection(reasonBadSignature, "this write was rejected before its key was enrolled or authorized, which is final: sign one with a new nonce")
 	case c.grant != nil, c.GetRevocation() != nil && c.revokedGrantPosition == 0 && t.ClusterVersion >= QuotaClusterVersion:
 		rejection, err = t.keepGrantRejected(c, rejection)
 	case c.authorizedKey != nil && rejection == nil:

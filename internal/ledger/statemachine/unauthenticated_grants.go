@@ -10,7 +10,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
-// A grant, revocation or key authorization with a signer_key fails authentication until that key is authorized. The ledger stores that rejection,
+// A grant, revocation or key authorization fails authentication until its key is enrolled or authorized. The ledger stores that rejection,
 // so that a delayed copy cannot apply. Anyone can send such writes, so all of them share one limit.
 const (
 	maxUnauthenticatedGrantCount = 10_000
@@ -24,7 +24,7 @@ func NewGrantRejection(grant *fedfencev1.SignedPayload) *fedfencev1.Command {
 	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: hashSignedGrant(grant)}}
 }
 
-// hashSignedGrant omits the signature, of which a payload can have many. The server has verified it against SignerKey.
+// hashSignedGrant omits the signature, of which a payload can have many. The server has verified it against SignerKey, if that is set.
 func hashSignedGrant(grant *fedfencev1.SignedPayload) []byte {
 	hash := sha256.Sum256(fmt.Appendf(nil, "fedfence rejected grant %x %x", grant.Payload, grant.SignerKey))
 	return hash[:]
@@ -63,9 +63,9 @@ func getSignedWrite(message *fedfencev1.Command) *fedfencev1.SignedPayload {
 	return cmp.Or(message.GetGrant(), message.GetRevocation(), message.GetKeyAuthorization())
 }
 
-// hasFailedAuthentication reads no row if grant is nil or has no signer_key.
+// hasFailedAuthentication reads no row if grant is nil.
 func (t *transaction) hasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool, error) {
-	if len(grant.GetSignerKey()) == 0 {
+	if grant == nil {
 		return false, nil
 	}
 	var storedReason uint8
@@ -80,11 +80,16 @@ func (l *Ledger) HasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool,
 	})
 }
 
-// CanStoreGrantRejection reports whether the ledger would store another command of NewGrantRejection.
-func (l *Ledger) CanStoreGrantRejection() (bool, error) {
+// CanStoreGrantRejection reports whether the server may propose another command of NewGrantRejection.
+// Writes without a signer_key get half of the limit, so that they cannot exhaust it for the others.
+func (l *Ledger) CanStoreGrantRejection(hasSignerKey bool) (bool, error) {
+	maxRowCount := uint32(maxUnauthenticatedGrantCount)
+	if !hasSignerKey {
+		maxRowCount /= 2
+	}
 	return readStore(l, func(s *store) (bool, error) {
 		var rowCount uint32
 		err := (&transaction{rules: rules{store: s}}).readRejectionRow(getUnauthenticatedCountKey(), &rowCount)
-		return rowCount < maxUnauthenticatedGrantCount, err
+		return rowCount < maxRowCount, err
 	})
 }
