@@ -1,7 +1,6 @@
 package csvfile
 
 import (
-	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -12,64 +11,50 @@ import (
 // minLargeSum is the least sum that is unlikely to be a coincidence, as those of counts and indicators are.
 const minLargeSum = 100
 
-// isLargeSum reports whether the cell of total at index is at least minLargeSum,
-// and the sum of at least minAddendCount numbers other than 0 in that column of rows.
-func isLargeSum(total Row, index int, rows iter.Seq[Row], minAddendCount int) bool {
-	return slices.ContainsFunc(decimalSeparators, func(separator string) bool {
-		remainder, _ := cells.ParseNumber(total.cells[index], separator)
-		if remainder < minLargeSum {
-			return false
-		}
-		addendCount, tolerance := 0, 1e-9*remainder
-		for row := range rows {
-			if index >= len(row.cells) {
-				continue
-			}
-			if value, isNumber := cells.ParseNumber(row.cells[index], separator); isNumber && value != 0 {
-				addendCount, remainder = addendCount+1, remainder-value
-			}
-			if remainder < -tolerance {
-				return false
+// measureLargeSum returns 0 unless the cell of total at index is at least minLargeSum, and the sum of at least minAddendCount
+// numbers other than 0 in that column of rows. The result is the sum in units of the rounded addends' greatest common
+// divisor, such as 3 for 100 + 200. The larger it is, the less likely is a coincidence.
+func measureLargeSum(total Row, index int, rows iter.Seq[Row], minAddendCount int) (unitCount float64) {
+	for _, separator := range decimalSeparators {
+		if sum, _ := cells.ParseNumber(total.cells[index], separator); sum >= minLargeSum {
+			if addendCount, divisor := matchAddends(sum, index, rows, separator); addendCount >= minAddendCount {
+				return sum / max(1, divisor)
 			}
 		}
-		return addendCount >= minAddendCount && math.Abs(remainder) <= tolerance
-	})
+	}
+	return 0
+}
+
+// matchAddends returns the count and the greatest common divisor of the numbers other than 0 at index, if they add up to sum.
+func matchAddends(sum float64, index int, rows iter.Seq[Row], separator string) (addendCount int, divisor float64) {
+	remainder, tolerance := sum, 1e-9*sum
+	for row := range rows {
+		if index >= len(row.cells) {
+			continue
+		}
+		if value, isNumber := cells.ParseNumber(row.cells[index], separator); isNumber && value != 0 {
+			addendCount, remainder = addendCount+1, remainder-value
+			for other := math.Round(math.Abs(value)); other > 0; {
+				divisor, other = other, math.Mod(divisor, other)
+			}
+		}
+		if remainder < -tolerance {
+			return 0, 0
+		}
+	}
+	if math.Abs(remainder) <= tolerance {
+		return addendCount, divisor
+	}
+	return 0, 0
 }
 
 func countLargeSums(total Row, rows iter.Seq[Row], minAddendCount int) (count int) {
 	for index := range total.cells {
-		if isLargeSum(total, index, rows, minAddendCount) {
+		if measureLargeSum(total, index, rows, minAddendCount) > 0 {
 			count++
 		}
 	}
 	return count
-}
-
-// checkLastRow refuses a file's last row of column sums, whatever its label. A record can have such a sum too, as the
-// dose 300 after three of 100 does. So its first cell must be another sum, or differ in kind from all other first cells.
-func (t *Table) checkLastRow(last Row) error {
-	if t.header == nil {
-		return nil
-	}
-	earlierRows := func(yield func(Row) bool) {
-		t.scanDataRows(func(row Row) bool { return row.Line < last.Line && yield(row) })
-	}
-	label, minAddendCount := last.cells[0], 3
-	if isWord(label) {
-		minAddendCount = 2
-	}
-	sumCount := countLargeSums(last, earlierRows, minAddendCount)
-	if sumCount == 0 {
-		return nil
-	}
-	isLabel := label == "" || !hasDigit(label) && !cells.IsUnknown(label)
-	for row := range earlierRows {
-		isLabel = isLabel && row.cells[0] != "" && (label == "" || hasDigit(row.cells[0]))
-	}
-	if isLabel || sumCount > 1 && isLargeSum(last, 0, earlierRows, minAddendCount) {
-		return fmt.Errorf("line %d: the row has the sums of all earlier rows: remove the row of totals, or if it is a record, move it up", last.Line)
-	}
-	return nil
 }
 
 // hasBlockSums reports whether every row with one of totalLabels has a sum of the rows up to the

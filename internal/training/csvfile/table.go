@@ -56,8 +56,9 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 // An error of handle is prefixed with the line number.
 func (t *Table) ForEachRow(handle func(Row) error) error {
 	var quotes quoteCheck
-	var firstComplete, last Row
-	hasRow, totalLabelIndex, fillsUnnamedEnd := false, -1, t.countRequiredCells() < len(t.Names)
+	var firstComplete Row
+	var lastRows []Row
+	totalLabelIndex, fillsUnnamedEnd := -1, t.countRequiredCells() < len(t.Names)
 	headerNames := newNameSet(t.header)
 	handleRow := func(row Row) error {
 		if t.isReorderedHeader(row, headerNames) {
@@ -70,7 +71,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 		return t.handleSelectedRow(row, handle)
 	}
 	for row := range t.scanDataRows {
-		if hasRow, last = true, row; totalLabelIndex < 0 {
+		if lastRows = append(lastRows[max(0, len(lastRows)+1-maxFooterRowCount):], row); totalLabelIndex < 0 {
 			totalLabelIndex, _ = t.findTotalLabel(row)
 		}
 		if err := handleRow(row); err != nil {
@@ -78,14 +79,14 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 		}
 	}
 	switch {
-	case !hasRow:
+	case len(lastRows) == 0:
 		return errors.New("file has a header and no data rows")
 	case fillsUnnamedEnd:
 		return fmt.Errorf("line %d: every row has a value in the last column, which has no name: name it, or put cells that contain %q in quotes", firstComplete.Line, t.body.separator)
 	case totalLabelIndex >= 0:
-		return cmp.Or(t.checkTotals(totalLabelIndex), quotes.checkRows())
+		return cmp.Or(t.checkTotals(totalLabelIndex), t.checkFooter(lastRows), quotes.checkRows())
 	}
-	return cmp.Or(t.checkLastRow(last), quotes.checkRows())
+	return cmp.Or(t.checkFooter(lastRows), quotes.checkRows())
 }
 
 // scanDataRows is an iterator. It skips the repeated headers of concatenated exports.

@@ -1,0 +1,101 @@
+package csvfile
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
+)
+
+const (
+	// maxFooterRowCount allows for a sum, mean, median, standard deviation, minimum and maximum.
+	maxFooterRowCount = 6
+	// minConclusiveUnitCount is the least result of measureLargeSum that identifies a row of totals without other evidence.
+	minConclusiveUnitCount = 1000
+)
+
+// checkFooter refuses a row of column sums among lastRows, whatever its label. A record can have such a sum too, as the
+// dose 300 after three of 100 does. So the sums must be conclusive, or the labels must differ in kind from all earlier first cells.
+func (t *Table) checkFooter(lastRows []Row) error {
+	if t.header == nil {
+		return nil
+	}
+	for start, first := range slices.Backward(lastRows) {
+		records := func(yield func(Row) bool) {
+			t.scanDataRows(func(row Row) bool { return row.Line < first.Line && yield(row) })
+		}
+		footer, index, minAddendCount := lastRows[start:], -1, 3
+		if len(footer) == 1 && isWord(first.cells[0]) {
+			minAddendCount = 2
+		}
+		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(first, records) {
+			index = 0
+		} else if !slices.ContainsFunc(footer, func(row Row) bool { return !isFooterLabel(row.cells[0], records) }) {
+			index = slices.IndexFunc(footer, func(row Row) bool { return countLargeSums(row, records, minAddendCount) > 0 })
+		}
+		if index >= 0 {
+			return fmt.Errorf("line %d: the row has the sums of the rows above: remove the row of totals, or if it is a record, move it up", footer[index].Line)
+		}
+	}
+	return nil
+}
+
+// hasConclusiveSums reports whether row has one sum of records with minConclusiveUnitCount, two
+// with a unit count of minLargeSum, or a large sum in its first cell and in another one.
+func hasConclusiveSums(row Row, records iter.Seq[Row]) bool {
+	hasFirstSum, preciseCount := false, 0
+	for index := range row.cells {
+		unitCount := measureLargeSum(row, index, records, 3)
+		if unitCount >= minLargeSum {
+			preciseCount++
+		}
+		if unitCount >= minConclusiveUnitCount || preciseCount > 1 || hasFirstSum && unitCount > 0 {
+			return true
+		}
+		hasFirstSum = hasFirstSum || index == 0 && unitCount > 0
+	}
+	return false
+}
+
+// isFooterLabel reports whether label differs in kind from the first cell of each of records.
+func isFooterLabel(label string, records iter.Seq[Row]) bool {
+	var resemblesLabel func(cell string) bool
+	switch {
+	case label == "":
+		resemblesLabel = func(cell string) bool { return cell == "" }
+	case cells.IsUnknown(label):
+		return false
+	case !hasDigit(label):
+		resemblesLabel = func(cell string) bool { return !hasDigit(cell) }
+	case hasTotalWord(label):
+		resemblesLabel = hasTotalWord
+	case hasAlphabeticWord(label):
+		resemblesLabel = func(cell string) bool { return !hasDigit(cell) || hasAlphabeticWord(cell) }
+	default:
+		return false
+	}
+	for row := range records {
+		if resemblesLabel(row.cells[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasTotalWord reports whether a word of cell is one of totalLabels, as in "Total for 4 days".
+func hasTotalWord(cell string) bool {
+	return slices.ContainsFunc(strings.FieldsFunc(strings.ToLower(cell), isNotLetter), func(word string) bool {
+		_, isLabel := totalLabels[word]
+		return isLabel
+	})
+}
+
+// hasAlphabeticWord distinguishes a phrase such as "Summe 2027" from a date, a number or a code such as V10.
+func hasAlphabeticWord(cell string) bool {
+	return slices.ContainsFunc(strings.Fields(cell), func(word string) bool { return isWord(word) && !hasDigit(word) })
+}
+
+func isNotLetter(character rune) bool { return !unicode.IsLetter(character) }

@@ -1,0 +1,53 @@
+package csvfile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	datedRows    = "2027-01-01,8000,1\n2027-01-02,9000,0\n2027-01-03,7000,1\n"
+	numberedRows = "Day 1,8000,1\nDay 2,9000,0\nDay 3,7000,1\n"
+	weekdayRows  = "Mon,8123,61\nTue,9045,40\nWed,7311,52\n"
+)
+
+func TestFooterWithSumsIsRefused(t *testing.T) {
+	for rows, line := range map[string]string{
+		datedRows + "Total 2027,24000,2":                              "line 5",
+		datedRows + "Total for 3 days,24000,2":                        "line 5",
+		datedRows + "Tổng tháng 1,24000,2":                            "line 5",
+		datedRows + "Summe 2027,24000,2":                              "line 5",
+		datedRows + "Summe,24000,2\nMaximum,9000,1":                   "line 5",
+		datedRows + "Mittel,8000,0.7\nSumme,24000,2\nMaximum,9000,1":  "line 6",
+		numberedRows + "Total 2027,24000,2":                           "line 5",
+		numberedRows + "2027 total,24000,2":                           "line 5",
+		"Mon,8000,1\nTue,9000,0\nTotal for 2 days,17000,1":            "line 4",
+		weekdayRows + "Woche,24479,51":                                "line 5",
+		weekdayRows + "Woche,24479,153\nMaximum,9045,61":              "line 5",
+		"Mon,81,61\nTue,90,40\nWed,73,52\nWoche,244,153":              "line 5",
+		"01,8123,1\n02,9045,0\n03,7311,1\n2027,24479,2":               "line 5",
+		"Total,8123,1\nPartial,9045,0\nTotal,7311,1\nSumme,24479,2\n": "line 5",
+	} {
+		_, err := readCells(t, "day,age,falls\n"+rows)
+		require.Regexp(t, line+": .*row of totals", err, rows)
+	}
+}
+
+func TestRecordWithACoincidentalSumIsRead(t *testing.T) {
+	for _, rows := range []string{
+		numberedRows + "Day 4,24000,2",
+		datedRows + "unknown,24000,2",
+		datedRows + ",24000,2\n2027-01-05,100,0",
+		"Jan 29,100,0\nJan 30,100,0\nJan 31,100,0\nFeb 1,300,0",
+		"250,100,0\n401,100,0\nV10,200,0",
+		"Aspirin,100,0\nMetformin,100,0\nVitamin B12,200,0",
+		"Total hip 1,100,0\nPartial hip 1,100,0\nTotal hip 2,200,0",
+		"Mon,100,50\nTue,200,100\nWed,300,150\nThu,600,300",
+		"Jan,412,30\nFeb,412,30\nMar,412,30\nApr,1236,90",
+		"HDL,50.2,0\nLDL,120.5,0\nVLDL,30.6,0\nTotal cholesterol,201.3,0",
+	} {
+		_, err := readCells(t, "day,age,falls\n"+rows)
+		require.NoError(t, err, rows)
+	}
+}
