@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
 // deleteSegments deletes the segment files whose names begin with one of digits.
@@ -33,9 +34,9 @@ func (f *fixture) findSegment(nodeName string, content []byte) string {
 }
 
 // restoreAgain replaces the backup and the stopped cluster by new-backup and its restore.
-func (f *fixture) restoreAgain() {
+func (f *fixture) restoreAgain() *localcluster.Cluster {
 	require.NoError(f.t, errors.Join(os.RemoveAll(f.getPath("restored")), os.RemoveAll(f.getPath("backup")), os.Rename(f.getPath("new-backup"), f.getPath("backup"))))
-	f.startRestoredCluster(1)
+	return f.startRestoredCluster(1)
 }
 
 func TestBackupContinuesAndRestoresAfterEverySegmentIsLost(t *testing.T) {

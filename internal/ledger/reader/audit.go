@@ -203,14 +203,20 @@ func (a *audit) addRestoreNotice() error {
 	})
 }
 
-// readRecord returns an empty command for an unavailable record, unless it is that of the last restore.
+// readRecord returns an empty command for an unavailable record, unless it is that of the last restore or of a key rotation.
 func (a *audit) readRecord(position uint64) (*fedfencev1.Record, error) {
 	record, err := schema.ReadRecord(a.reader, position)
 	if missing, isMissing := errors.AsType[*segment.MissingError](err); !isMissing || !missing.IsUnavailable || !a.allowsUnavailableRecords {
 		return record, err
 	}
-	if record, err = a.reader.ReadResult(position); err == nil && position == a.reader.RestorePosition {
+	switch record, err = a.reader.ReadResult(position); {
+	case err != nil:
+	case position == a.reader.RestorePosition:
 		record.Command.Kind = &fedfencev1.Command_Restore{Restore: new(fedfencev1.Restore)}
+	case record.KeyGeneration != 0:
+		rotation := new(fedfencev1.RotateKey)
+		record.Command.Kind = &fedfencev1.Command_RotateKey{RotateKey: rotation}
+		rotation.PublicKey, err = schema.ReadPatientKey(a.reader, a.patient, record.KeyGeneration)
 	}
 	return record, err
 }

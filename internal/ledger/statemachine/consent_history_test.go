@@ -69,7 +69,9 @@ func TestConsentHistoryNeedsNoSegmentWhoseRepairHasFailed(t *testing.T) {
 			return mandate.State != fedfencev1.MandateState_MANDATE_STATE_SUSPENDED
 		})
 		for _, revocation := range expected.Revocations[:len(expected.Revocations)-1] {
-			revocation.Kind, revocation.Nonce = fedfencev1.RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE, nil
+			if revocation.Kind != fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION {
+				revocation.Kind, revocation.Nonce = fedfencev1.RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE, nil
+			}
 		}
 		require.Equal(t, expected.String(), actual.String())
 	}
