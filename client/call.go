@@ -100,6 +100,8 @@ type call struct {
 	isAudit bool
 	// preferredServer gets the first attempt if it is known, and if firstServer is empty.
 	preferredServer string
+	// onlyServer, unless nil, gets every attempt. A name is not enough, because a server that moved can have two addresses.
+	onlyServer *server
 
 	firstServer       string
 	firstServerOffset int
@@ -115,6 +117,9 @@ type call struct {
 // orderServers returns the servers in the order of the call's attempts. The order is random
 // among those of one kind, so that the load of a failed server spreads evenly.
 func (c *call) orderServers(group serverGroup, prefersGateways bool) ([]*server, error) {
+	if c.onlyServer != nil {
+		return []*server{c.onlyServer}, nil
+	}
 	gateways, preferredCount := c.shuffleServers(group.gateways), 0
 	if prefersGateways {
 		preferredCount = group.countPreferredGateways()

@@ -18,6 +18,11 @@ import (
 // an error. procedure has the form "/fedfence.v1.PatientService/Write". The
 // request carries the Client's credential, if it has one.
 func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (statusCode int, responseBody []byte, err error) {
+	return c.relayJSON(ctx, procedure, body, nil)
+}
+
+// relayJSON sends every attempt to onlyServer, unless that is nil.
+func (c *Client) relayJSON(ctx context.Context, procedure string, body []byte, onlyServer *server) (statusCode int, responseBody []byte, err error) {
 	type finalResponse struct {
 		statusCode int
 		body       []byte
@@ -25,7 +30,7 @@ func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (
 	// The attempts of a consent write overlap.
 	var result atomic.Pointer[finalResponse]
 	isConsentWrite := procedure == fedfencev1connect.PatientServiceWriteProcedure
-	err = c.retryCall(ctx, call{operation: procedure, isConsentWrite: isConsentWrite}, nil, func(attempt *attemptContext) error {
+	err = c.retryCall(ctx, call{operation: procedure, isConsentWrite: isConsentWrite, onlyServer: onlyServer}, nil, func(attempt *attemptContext) error {
 		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.server.Address+procedure, bytes.NewReader(body))
 		if err != nil {
 			return finalError{err}

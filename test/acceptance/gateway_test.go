@@ -2,6 +2,8 @@ package acceptance
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/web/portal"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -43,6 +46,22 @@ func TestGatewaysServePatientsAndNeverAnswerFromStaleState(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
 	}
+}
+
+func TestPortalIsHealthyWithPausedGatewaysAndAPausedVoter(t *testing.T) {
+	e := startExchange(t, localcluster.Options{AggregatorCount: 1, GatewayCount: 4})
+	website, err := portal.New(e.Description, "")
+	require.NoError(t, err)
+	defer website.Close()
+	for _, name := range append(e.ListGateways(), "ledger-0") {
+		require.NoError(t, e.PauseNode(name))
+		defer func() { require.NoError(t, e.ResumeNode(name)) }()
+	}
+	e.WaitUntil("the portal is healthy", func() bool {
+		response := httptest.NewRecorder()
+		website.ServeHTTP(response, httptest.NewRequestWithContext(e.Context, http.MethodGet, "http://localhost/healthz", nil))
+		return response.Code == http.StatusOK
+	})
 }
 
 func TestRevocationPassesPausedGatewaysAndAPausedVoter(t *testing.T) {

@@ -3,12 +3,14 @@ package portal
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -21,6 +23,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/web"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // newRequestSender returns a function that calls the portal of a cluster whose nodes do not run.
@@ -107,5 +110,36 @@ func TestWaitingCallsOfOneAddressDoNotDelayAnother(t *testing.T) {
 		}
 		require.EqualValues(t, ownCallCount+sharedCallCount, countRelayedWrites("192.0.2.1:1", 4*sharedCallCount))
 		require.EqualValues(t, 1, countRelayedWrites("192.0.2.2:1", 1))
+	})
+}
+
+func TestHealthCheckDialsEveryServerWithinOneSecond(t *testing.T) {
+	description := *nodetest.NewCluster(t, 5, 1).Description
+	for index := range 16 {
+		description.Gateways = append(description.Gateways, protocol.Server{Name: fmt.Sprint("gateway-", index), Address: fmt.Sprint("gateway.invalid:", 1+index)})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		handler, err := New(&description, "")
+		require.NoError(t, err)
+		defer handler.Close()
+		var mutex sync.Mutex
+		dialedAddresses, startTime := map[string]bool{}, time.Now()
+		handler.writer.Client, err = client.New(&description, client.Options{Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			mutex.Lock()
+			if time.Since(startTime) < time.Second {
+				dialedAddresses[address] = true
+			}
+			mutex.Unlock()
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}})
+		require.NoError(t, err)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/healthz", nil))
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.Equal(t, healthTimeout, time.Since(startTime))
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.Len(t, dialedAddresses, len(description.Ledgers)+len(description.Gateways))
 	})
 }

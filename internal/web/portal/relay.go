@@ -130,9 +130,7 @@ func (p *Portal) serveHealth(writer http.ResponseWriter, request *http.Request) 
 	_, err, _ := p.healthChecks.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), healthTimeout)
 		defer cancel()
-		// The read is linearizable on replicas of every release, also if the study does not exist.
-		_, _, err := p.writer.RelayJSON(ctx, rpc.StudyServiceGetStudyProcedure, []byte(`{"name":"portal-health-check"}`))
-		return nil, err
+		return nil, p.writer.ConfirmMajority(ctx)
 	})
 	if err != nil {
 		slog.Debug("health check failed", "error", err)
