@@ -41,8 +41,11 @@ func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.S
 // checking each against the paired key. Participants follow the new list at once. Sessions
 // call it when needed, so call it only when the patient asks, such as by opening the app.
 func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
+	// The list replaces the stored mandates, whose columns an earlier release did not record.
+	l.Patient.recordMandateColumns()
 	_, err := l.fetchMandates(ctx, options)
 	storageErr := l.Patient.saveState(jsonfile.LockTimeout)
+	l.Patient.recordMandateColumns()
 	if err != nil {
 		return nil, err
 	}

@@ -74,9 +74,19 @@ func (p *Patient) recordGrantColumns(request GrantRequest) {
 		return
 	}
 	superseded, _ := p.GetMandate(request.Study)
-	for _, document := range [][]byte{superseded.Terms, request.Terms.Document} {
-		if terms, err := protocol.ParseTerms(document); err == nil {
-			_, _ = p.recordSignedColumns(request.Study, terms, nil) // An unreadable file stops a Participant, not a grant.
-		}
+	p.recordDocumentColumns(request.Study, superseded.Terms)
+	p.recordDocumentColumns(request.Study, request.Terms.Document)
+}
+
+// recordMandateColumns is recordGrantColumns for a linked device, which only receives mandates.
+func (p *Patient) recordMandateColumns() {
+	for _, mandate := range p.ListMandates() {
+		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms)
+	}
+}
+
+func (p *Patient) recordDocumentColumns(study uint32, document []byte) {
+	if terms, err := protocol.ParseTerms(document); err == nil {
+		_, _ = p.recordSignedColumns(study, terms, nil) // An unreadable file stops only a Participant.
 	}
 }

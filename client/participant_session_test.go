@@ -53,7 +53,7 @@ func (p *testPhone) listMandates(context.Context, *fedfencev1.ListDeviceMandates
 	response := &fedfencev1.ListDeviceMandatesResponse{PatientKey: p.patientKey.PublicKey()}
 	for _, study := range p.portal.GetState().Studies {
 		p.mock.runLocked(func() {
-			if p.mock.positions[study.Study] == study.Position {
+			if study.Grant != nil && p.mock.positions[study.Study] == study.Position {
 				response.Mandates = append(response.Mandates, &fedfencev1.DeviceMandate{
 					Grant: study.Grant, Position: study.Position, Spent: p.recordedSpending.Load(), SignedTerms: &fedfencev1.Terms{Document: p.mock.terms},
 				})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -275,5 +276,35 @@ func TestRemovedColumnOfAnUnusedGrantIsNotRead(t *testing.T) {
 		_, err := p.Participate(t.Context())
 		require.ErrorContains(t, err, "needs ReadColumns")
 		require.Empty(t, p.readFields)
+	}
+}
+
+func TestLinkedDeviceDoesNotReadARemovedColumnOfAnUnusedMandate(t *testing.T) {
+	t.Parallel()
+	for _, isUpgraded := range []bool{false, true} {
+		p := newTestPhone(t)
+		syncColumns := func(columns ...string) *client.Participant[string] {
+			if len(columns) > 0 {
+				request, terms := newGrantRequest(p.deviceKey), newPrivateTerms()
+				terms.Fields[0].Columns = columns
+				request.Terms.Document = p.mock.setRoundTerms(t, terms)
+				mustSucceed(p.portal.Grant(t.Context(), request))
+			}
+			linked, participant := p.startProcess(trainConstant)
+			mustSucceed(linked.SyncMandates(t.Context()))
+			return participant
+		}
+		syncColumns("lead_1", "lead_2")
+		if isUpgraded {
+			// Release 1f132b5 stored the mandate, but no PATH.columns.
+			require.NoError(t, os.RemoveAll(p.getStatePath()+".columns"))
+		} else {
+			mustSucceed(p.portal.Revoke(t.Context(), mockStudy))
+			syncColumns()
+		}
+		participant := syncColumns("lead_2")
+		participant.AllStudies, participant.Study = false, mockStudy
+		_, err := participant.Participate(t.Context())
+		require.ErrorContains(t, err, "needs ReadColumns")
 	}
 }

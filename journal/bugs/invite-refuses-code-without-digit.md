@@ -6,4 +6,4 @@
 - **Cause:** [Another fix](invite-footer-and-label-rows.md) took any first or last ID without a digit for a label.
 - **Fix:** An ID with the length and the letter case of an alphanumeric code in the list is a code.
 - **Test:** `TestListsWithMixedIdentifiersAreAccepted` failed without the fix.
-- **Cost:** A label of one word with that length and case is invited.
+- **Cost:** A label of one word with that length and case is invited, [except among serial numbers](invite-uppercase-footer.md).

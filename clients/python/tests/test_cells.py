@@ -1,3 +1,4 @@
+import enum
 import json
 from pathlib import Path
 
@@ -95,3 +96,30 @@ def test_probabilities_of_the_second_class_may_be_one_column():
         return list(evaluation.compute_values(2, {"labels": [[0], [1]], "probabilities": probabilities}))
 
     assert compute_values([[0.25], [0.75]]) == compute_values([[0.75, 0.25], [0.25, 0.75]])
+
+
+TextAnswer = enum.Enum("TextAnswer", {"YES": "yes", "EMPTY": ""}, type=str)
+PlainAnswer = enum.Enum("PlainAnswer", {"YES": "yes"})
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [b"yes", bytearray(b"yes "), np.bytes_(b"yes"), np.array([b"yes"]), TextAnswer.YES, PlainAnswer.YES, ("yes",)],
+)
+def test_wrapped_text_is_compared_by_value(cell):
+    assert meets_criterion(cell, "=", "yes")
+    assert not meets_criterion(cell, "!=", "yes")
+    statistics = Statistics([Column("x", categories=["yes", "no"])], 2)
+    assert list(statistics.compute_values({"x": [cell]})) == list(statistics.compute_values({"x": ["yes"]}))
+
+
+def test_wrapped_numbers_and_missing_values_keep_their_meaning():
+    assert meets_criterion(enum.Enum("Stage", {"SECOND": 2}, type=int).SECOND, ">", "1")
+    assert meets_criterion(b"0,5", "<", "1", ",")
+    assert not any(meets_criterion(cell, "!=", "yes") for cell in (b"", b"NA", TextAnswer.EMPTY, [None]))
+
+
+@pytest.mark.parametrize("cell", [b"c\xf3", enum.Enum("Answer", ["yes"]).yes, ["yes", "no"], {"yes"}, {"a": "yes"}])
+def test_cell_without_one_value_is_an_error_and_not_eligible(cell):
+    with pytest.raises(InvalidDataError, match="a cell"):
+        meets_criterion(cell, "!=", "yes")

@@ -42,3 +42,11 @@ def test_closed_account_shows_in_the_audit_and_grants_nothing(cluster, patient, 
     with pytest.raises(fedfence.RejectionError) as caught:
         patient.grant_consent(study)
     assert caught.value.reason == "account_closed"
+
+
+def test_replaced_enrollment_code_is_reported_as_cancelled(cluster, tmp_path):
+    invitation = cluster.run_command("patient", "invite")
+    cluster.run_command("patient", "invite", "--patient", invitation["patient_id"])
+    with pytest.raises(fedfence.RejectionError) as caught:
+        fedfence.Patient.enroll_identity(cluster.build_client(), tmp_path / "new.json", code=invitation["code"])
+    assert caught.value.reason == "code_cancelled"

@@ -8,7 +8,8 @@ import numbers
 import operator
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence, Set
+from enum import Enum
 from typing import Any
 
 import numpy as np
@@ -29,12 +30,32 @@ _ORDERINGS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": opera
 
 
 def unwrap_cell(cell: Any) -> Any:
-    """Return the only element of an array or a tensor, and any other cell unchanged."""
-    if isinstance(cell, np.generic) or not hasattr(cell, "__array__"):
-        return cell
-    if (array := np.asarray(cell)).size != 1:
-        raise InvalidDataError(f"a cell has the shape {array.shape}, expected one value")
-    return None if np.ma.is_masked(cell) else array.flat[0]
+    """Return the value in an array, a tensor, a sequence, an Enum member or bytes, and any other cell unchanged."""
+    if isinstance(cell, list | tuple):
+        if len(cell) != 1:
+            raise InvalidDataError(f"a cell has {len(cell)} elements, expected one value")
+        return unwrap_cell(cell[0])
+    if isinstance(cell, Set | Mapping):
+        raise InvalidDataError(f"a cell is a {type(cell).__name__}, expected one value")
+    if hasattr(cell, "__array__") and not isinstance(cell, np.generic):
+        if (array := np.asarray(cell)).size != 1:
+            raise InvalidDataError(f"a cell has the shape {array.shape}, expected one value")
+        cell = None if np.ma.is_masked(cell) else array.flat[0]
+    if isinstance(cell, Enum):
+        return _unwrap_member(cell)
+    try:
+        return cell.decode() if isinstance(cell, bytes | bytearray) else cell
+    except UnicodeDecodeError:
+        raise InvalidDataError("a cell has bytes that are not UTF-8: decode the column") from None
+
+
+def _unwrap_member(member: Enum) -> Any:
+    if type(member).__str__ is not Enum.__str__:
+        return member
+    if isinstance(member, numbers.Real) or isinstance(member.value, str):
+        return member.value
+    # The value may be an arbitrary number from enum.auto.
+    raise InvalidDataError(f"a cell is a member of the Enum {type(member).__name__}: pass its name or its value")
 
 
 def is_missing(cell: Any) -> bool:

@@ -154,11 +154,22 @@ class LinkedPatient(Revoker):
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
+        # The list replaces the stored mandates, whose columns an earlier release did not record.
+        self._record_mandate_columns()
         _, error = self._fetch_mandates(**limits)
         self.store.save_or_warn()
         if error:
             raise error
+        self._record_mandate_columns()
         return self.list_mandates()
+
+    def _record_mandate_columns(self) -> None:
+        """Store the columns of each mandate, which no participant may ever adopt."""
+        # An unreadable file stops only a participant.
+        with suppress(InvalidDataError, OSError):
+            for mandate in self.store.load_state(skips_errors=True).list_mandates():
+                if mandate.terms:
+                    self.spending_file.record_signed_columns(mandate.grant.study_id, mandate.terms.columns)
 
     def _fetch_mandates(self, **limits: float) -> tuple[ConsentState, InvalidDataError | None]:
         """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""

@@ -129,7 +129,11 @@ class Participant(_SessionRunner):
         return participant
 
     def run_round(self, *, timeout_seconds: float = math.inf) -> Outcome:
-        """Wait up to `timeout_seconds` for a round in which this device has not taken part, then train and upload."""
+        """Wait up to `timeout_seconds` for the device's next selection, then train and upload, which may take longer.
+
+        Without a selection in time, it raises an UnavailableError. Unlike `run_rounds`, it also raises the error that
+        costs one round, such as a RefusalError with the code cohort_full or round_closed.
+        """
         return SessionLoop(self._served).run_round(time.monotonic() + timeout_seconds)
 
 

@@ -158,3 +158,10 @@ func TestTabSeparatesAColumnWithoutAName(t *testing.T) {
 	_, err := ReadList(writeFile(t, "mrn\t\n1\tAn\n2\t\n1\tLan\n"), "mrn")
 	require.ErrorContains(t, err, `line 4: column "mrn" is "1", as on line 2`)
 }
+
+func TestFooterWithTheLengthOfSerialIdentifiersIsRefused(t *testing.T) {
+	for _, rows := range []string{"P1001\nP1002\nCOUNT", "M1001\nF1002\nCOUNT", "p-101\np-102\ncount", "1001A\n1002B\nCOUNT", "P01\nP02\nEND"} {
+		_, err := ReadList(writeFile(t, "mrn\n"+rows), "mrn")
+		require.ErrorContains(t, err, "line 4:", rows)
+	}
+}

@@ -14,9 +14,12 @@ var userNamePattern = regexp.MustCompile(`^\pL\p{Ll}[^@]*$`)
 // alphanumericPatterns match random codes of one letter case, some of which have no digit.
 var alphanumericPatterns = []*regexp.Regexp{regexp.MustCompile(`^\d*[A-Z][\dA-Z-]*$`), regexp.MustCompile(`^\d*[a-z][\da-z-]*$`)}
 
-// hasFormOf reports whether id has the length and the letter case of the alphanumeric code.
+// serialPattern matches a serial number with a prefix or a check letter, such as P1001. Every ID of that form has digits.
+var serialPattern = regexp.MustCompile(`^[\pL-]*\d[\d-]+\pL?$`)
+
+// hasFormOf reports whether id has the length and the letter case of the random alphanumeric code.
 func (id identifier) hasFormOf(code identifier) bool {
-	return len(id.text) == len(code.text) && slices.ContainsFunc(alphanumericPatterns, func(pattern *regexp.Regexp) bool {
+	return len(id.text) == len(code.text) && !serialPattern.MatchString(code.text) && slices.ContainsFunc(alphanumericPatterns, func(pattern *regexp.Regexp) bool {
 		return pattern.MatchString(id.text) && pattern.MatchString(code.text)
 	})
 }
