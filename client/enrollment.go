@@ -21,7 +21,7 @@ func (c *Client) IssueEnrollmentCode(ctx context.Context, patient *protocol.Pati
 }
 
 // IssueEnrollmentCodes returns a one-time code for each of up to 1,000 patients, and "" for one who
-// is enrolled. A new patient's ID comes from protocol.NewID. It requires the registrar role.
+// is enrolled. A new patient's ID comes from protocol.NewInvitedID. It requires the registrar role.
 func (c *Client) IssueEnrollmentCodes(
 	ctx context.Context, patients []protocol.PatientID, lifetime time.Duration, options ...CallOption,
 ) (*fedfencev1.IssueEnrollmentCodesResponse, error) {

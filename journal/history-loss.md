@@ -35,6 +35,5 @@ Three idle replicas with a 3.3 MB bucket of 39 objects on SeaweedFS downloaded 8
 ## Not solved
 
 - The scrub's limit of 32 requests a second makes a cycle over 7 million large models, a year of the Commons, take at least 2.5 days.
-- A lost model keeps the later models of its study out of segments.
 - An object's name is the hash of its plaintext, so the provider can confirm a guess of its whole content.
 - Objects keep their key after a node is revoked.

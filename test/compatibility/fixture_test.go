@@ -58,6 +58,11 @@ func (f *fixture) startDevice(name string, arguments ...string) {
 }
 
 func (f *fixture) startRestoredCluster(ledgerCount int) *localcluster.Cluster {
+	return clustertest.StartCluster(f.t, f.restoreCluster(ledgerCount))
+}
+
+// restoreCluster returns the options that start the restored cluster.
+func (f *fixture) restoreCluster(ledgerCount int) localcluster.Options {
 	f.clusterDirectory = "restored"
 	executable := clustertest.BuildBinary(f.t)
 	addresses := clustertest.ReserveAddresses(f.t, 2+ledgerCount)
@@ -66,7 +71,7 @@ func (f *fixture) startRestoredCluster(ledgerCount int) *localcluster.Cluster {
 		arguments = append(arguments, "--ledger-address", address)
 	}
 	f.runCommand(arguments...)
-	return clustertest.StartCluster(f.t, localcluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)})
+	return localcluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)}
 }
 
 // runCommand returns the JSON object that a successful command prints.

@@ -93,7 +93,7 @@ func (a *Archiver) WriteSegment(s series) (err error) {
 	if err := a.db.segments.WriteSegment(reference, data); err != nil {
 		return err
 	}
-	return a.db.commitReference(b.batch, s, reference)
+	return a.db.commitReference(b.batch, s, a.db.countSegments(s)+1, reference)
 }
 
 // findOldestBlock follows position order, which keeps the key range of each compaction small.

@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,7 +27,7 @@ const (
 	roundSegment
 )
 
-// series is a sequence of segments, which are numbered from 1 without gaps.
+// series is a sequence of segments, which are numbered from 1. Only a series of models can have gaps.
 type series struct {
 	kind    segmentKind
 	studyID uint32
@@ -56,28 +57,37 @@ func (s series) readReference(reader pebble.Reader, number uint32) (reference se
 
 // catalog is the in-memory copy of SegmentTable. It can lag the database by one segment.
 type catalog struct {
-	mutex  sync.Mutex
+	mutex sync.Mutex
+	// counts has the number of each series' last segment, and gaps the sorted lower numbers without a segment.
 	counts map[series]uint32
+	gaps   map[series][]uint32
 	// Both lists only grow, so callers may keep them.
 	stateReferences, allReferences []segment.Reference
 }
 
 func (c *catalog) loadRows(reader pebble.Reader) error {
-	c.counts = make(map[series]uint32)
+	c.counts, c.gaps = make(map[series]uint32), make(map[series][]uint32)
 	return schema.ScanPrefix(reader, schema.SegmentTable.NewKey(), func(k schema.Key, value []byte) error {
 		reference, err := parseReference(value)
 		if err != nil || len(k) != len(RecordSeries.getKey(0)) {
 			return schema.NewMalformedRowError(schema.SegmentTable)
 		}
-		c.addReference(series{segmentKind(k[1]), binary.BigEndian.Uint32(k[2:])}, reference)
+		c.addReference(series{segmentKind(k[1]), binary.BigEndian.Uint32(k[2:])}, binary.BigEndian.Uint32(k[6:]), reference)
 		return nil
 	})
 }
 
-func (c *catalog) addReference(s series, reference segment.Reference) {
+func (c *catalog) addReference(s series, number uint32, reference segment.Reference) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.counts[s]++
+	if index, isGap := slices.BinarySearch(c.gaps[s], number); isGap {
+		c.gaps[s] = slices.Delete(c.gaps[s], index, index+1)
+	}
+	for c.counts[s] < number {
+		if c.counts[s]++; c.counts[s] < number {
+			c.gaps[s] = append(c.gaps[s], c.counts[s])
+		}
+	}
 	if c.allReferences = append(c.allReferences, reference); s.kind != modelSegment {
 		c.stateReferences = append(c.stateReferences, reference)
 	}
@@ -89,21 +99,35 @@ func (c *catalog) countSegments(s series) uint32 {
 	return c.counts[s]
 }
 
+// findAbsentSegment returns the first number, from number on, for which s has no segment.
+func (c *catalog) findAbsentSegment(s series, number uint32) uint32 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index, _ := slices.BinarySearch(c.gaps[s], number); index < len(c.gaps[s]) {
+		return c.gaps[s][index]
+	}
+	return max(number, c.counts[s]+1)
+}
+
+func (c *catalog) hasSegment(s series, number uint32) bool {
+	return c.findAbsentSegment(s, number) != number
+}
+
 // GetArchivedPosition returns the last position that a recordSegment has.
 func (c *catalog) GetArchivedPosition() uint64 {
 	return uint64(c.countSegments(RecordSeries)) * SpanLength
 }
 
-// commitReference adds the next segment of s, atomically with the rest of batch. Each series has one writer at a time.
-func (c *catalog) commitReference(batch *pebble.Batch, s series, reference segment.Reference) error {
+// commitReference adds a segment that s lacks, atomically with the rest of batch. Each series has one writer at a time.
+func (c *catalog) commitReference(batch *pebble.Batch, s series, number uint32, reference segment.Reference) error {
 	value, err := binary.Append(nil, binary.BigEndian, reference)
-	if err = errors.Join(err, batch.Set(s.getKey(c.countSegments(s)+1), value, nil)); err != nil {
+	if err = errors.Join(err, batch.Set(s.getKey(number), value, nil)); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	c.addReference(s, reference)
+	c.addReference(s, number, reference)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
@@ -15,10 +14,19 @@ func getBlock(version uint64) uint32 { return uint32((version-1)/auditindex.Bloc
 
 // GetModelArchiveRange returns the last version of a study whose model is in a segment, and the last one
 // whose model may be added to one. Both are multiples of auditindex.BlockSize. Version 0 is never archived.
+// An earlier block has no segment if one of its models was lost.
 func (c *catalog) GetModelArchiveRange(studyID uint32) (archivedVersion, archivableVersion uint64) {
 	archivedCount := c.countSegments(series{modelSegment, studyID})
 	archivableCount := max(archivedCount, c.countSegments(series{manifestSegment, studyID}))
 	return uint64(archivedCount) * auditindex.BlockSize, uint64(archivableCount) * auditindex.BlockSize
+}
+
+// FindUnarchivedVersion returns the first version, from version on, whose model is in no segment.
+func (c *catalog) FindUnarchivedVersion(studyID uint32, version uint64) uint64 {
+	if version == 0 {
+		return 0
+	}
+	return max(version, uint64(c.findAbsentSegment(series{modelSegment, studyID}, getBlock(version))-1)*auditindex.BlockSize+1)
 }
 
 // WriteModelSegment stores the models of the block that begins at firstVersion.
@@ -34,16 +42,14 @@ func WriteModelSegment(segments *segment.Store, firstVersion uint64, models *[au
 // AddModelReference adds the segment of the block that has version, unless that block is archived. Calls must not overlap.
 func (d *Database) AddModelReference(studyID uint32, version uint64, reference segment.Reference) error {
 	models, block := series{modelSegment, studyID}, getBlock(version)
-	if count := d.countSegments(models); block <= count {
+	if d.hasSegment(models, block) {
 		return nil
-	} else if block > count+1 {
-		return fmt.Errorf("archive models of study %d: block is %d, expected at most %d", studyID, block, count+1)
 	}
 	batch := d.NewBatch()
-	return errors.Join(d.commitReference(batch, models, reference), batch.Close())
+	return errors.Join(d.commitReference(batch, models, block, reference), batch.Close())
 }
 
-// ReadModel returns the model of a version that GetModelArchiveRange reports as archived.
+// ReadModel returns the model of a version that FindUnarchivedVersion skips.
 func (d *Database) ReadModel(studyID uint32, version uint64) ([]byte, error) {
 	return readEntry(d, d.segments, pageID{series{modelSegment, studyID}, getBlock(version), version})
 }
@@ -57,7 +63,10 @@ func (d *Database) ReadModelReference(studyID uint32, version uint64) (segment.R
 // a snapshot may have archived fewer models than its recipient, which has deleted their files.
 func (d *Database) InheritModelSegments(previous *Database, studyID uint32) error {
 	models := series{modelSegment, studyID}
-	for block := d.countSegments(models) + 1; block <= previous.countSegments(models); block++ {
+	for block := d.findAbsentSegment(models, 1); block <= previous.countSegments(models); block = d.findAbsentSegment(models, block+1) {
+		if !previous.hasSegment(models, block) {
+			continue
+		}
 		reference, err := models.readReference(previous, block)
 		if err != nil {
 			return err

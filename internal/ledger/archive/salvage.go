@@ -63,6 +63,7 @@ func (d *Database) DeleteModelReferences() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.counts, func(s series, _ uint32) bool { return s.kind == modelSegment })
+	clear(d.gaps)
 	d.allReferences = slices.Clone(d.stateReferences)
 	prefix := append(schema.SegmentTable.NewKey(), byte(modelSegment))
 	return d.DeleteRange(prefix, prefix.GetPrefixEnd(), pebble.NoSync)

@@ -279,7 +279,7 @@ func (s replicaSource) readModelObject(ctx context.Context, model modelReference
 }
 
 func (s replicaSource) readArchivedModel(ctx context.Context, model modelReference) ([]byte, error) {
-	if archivedVersion, _ := s.state.GetModelArchiveRange(model.studyID); model.version == 0 || model.version > archivedVersion {
+	if s.state.FindUnarchivedVersion(model.studyID, model.version) == model.version {
 		return nil, modelstore.ErrMissing
 	}
 	data, err := s.state.ReadArchivedModel(model.studyID, model.version)

@@ -26,6 +26,13 @@ func (a *fakeArchive) GetModelArchiveRange(uint32) (archivedVersion, archivableV
 	return a.archivedVersion, auditindex.BlockSize
 }
 
+func (a *fakeArchive) FindUnarchivedVersion(_ uint32, version uint64) uint64 {
+	if version == 0 {
+		return 0
+	}
+	return max(version, a.archivedVersion+1)
+}
+
 func (a *fakeArchive) ArchiveModels(_ uint32, _ uint64, models *[auditindex.BlockSize][]byte, _ int64) error {
 	a.models, a.archivedVersion = models, auditindex.BlockSize
 	return nil

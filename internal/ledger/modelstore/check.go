@@ -57,11 +57,11 @@ func (s *Store) checkStudy(ctx context.Context, study *fedfencev1.Study, visit f
 		}
 		return err
 	}
-	first := s.skipArchived(study.GetId(), max(s.getProgress(study.GetId()).EvictedVersion, 1))
-	for end := study.GetHeadVersion() + 1; end > first && err == nil; {
-		count := min(end-first, repairPageSize)
-		end -= count
-		err = checkPage(end, count)
+	first := max(s.getProgress(study.GetId()).EvictedVersion, 1)
+	for _, page := range slices.Backward(s.listFilePages(study.GetId(), first, study.GetHeadVersion()+1)) {
+		if err = checkPage(page.first, page.count); err != nil {
+			break
+		}
 	}
 	return cmp.Or(err, checkPage(0, 1))
 }

@@ -85,10 +85,19 @@ func (s *Store) DescribeMissingModels(studies []*fedfencev1.Study) (missingCount
 				lost = append(lost, &fedfencev1.LostModel{StudyId: study.GetId(), Version: number})
 			}
 		}
-		if missingCount += end - next; next == end || end-next > repairPageSize {
+		pages := s.listFilePages(study.GetId(), next, end)
+		var backlogCount uint64
+		for _, page := range pages {
+			backlogCount += page.count
+		}
+		if missingCount += backlogCount; backlogCount > repairPageSize {
 			continue
 		}
-		models, _ := s.listCommittedModels(study, next, int(end-next)) // After an error, all count as missing.
+		var models []committedModel
+		for _, page := range pages {
+			pageModels, _ := s.listCommittedModels(study, page.first, int(page.count)) // After an error, all count as missing.
+			models = append(models, pageModels...)
+		}
 		for _, model := range models {
 			if _, err := s.config.FS.Stat(model.path); err == nil && !cursor.MissingVersions.hasVersion(model.version.GetNumber()) {
 				missingCount--

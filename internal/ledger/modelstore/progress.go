@@ -34,6 +34,8 @@ type studyProgress struct {
 	NextVersion uint64 `json:"next_version"`
 	// ArchivedVersion is the last version whose file ArchiveModels has deleted.
 	ArchivedVersion uint64 `json:"archived_version,omitempty"`
+	// SkippedBlocks are the first versions of the earlier blocks that keep their files because of lost history.
+	SkippedBlocks versionSet `json:"skipped_blocks,omitempty"`
 	// UploadedVersion and EvictedVersion are the first versions that UploadModels has yet to upload and to delete.
 	UploadedVersion uint64 `json:"encrypted_version,omitempty"`
 	EvictedVersion  uint64 `json:"evicted_version,omitempty"`

@@ -194,11 +194,9 @@ func (s *Store) RepairNewVersions(ctx context.Context) error {
 func (s *Store) RepairLastVersions(ctx context.Context, firstVersions map[uint32]uint64) (firstErr error) {
 	for studyID, first := range firstVersions {
 		study := s.findStudy(studyID)
-		first = s.skipArchived(studyID, max(first, s.getProgress(studyID).NextVersion, 1))
-		for end := study.GetHeadVersion() + 1; end > first; {
-			count := min(end-first, repairPageSize)
-			end -= count
-			models, err := s.listCommittedModels(study, end, int(count))
+		first = max(first, s.getProgress(studyID).NextVersion, 1)
+		for _, page := range slices.Backward(s.listFilePages(studyID, first, study.GetHeadVersion()+1)) {
+			models, err := s.listCommittedModels(study, page.first, int(page.count))
 			slices.Reverse(models)
 			if err = cmp.Or(err, s.repairModels(ctx, study, models)); err != nil {
 				firstErr = cmp.Or(firstErr, err)
@@ -229,13 +227,9 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		if cursor > study.GetHeadVersion() {
 			return nil
 		}
-		next, pageSize := s.skipArchived(study.GetId(), cursor), repairPageSize
-		if next == 0 && s.skipArchived(study.GetId(), 1) > 1 {
-			pageSize = 1
-		}
-		// study may be older than the ledger's archive.
-		end := max(next, min(next+uint64(pageSize), study.GetHeadVersion()+1))
-		models, err := s.listKnownModels(study, next, int(end-next))
+		// The count is 0 if study is older than the ledger's archive.
+		page := s.findFilePage(study.GetId(), cursor, study.GetHeadVersion()+1)
+		models, err := s.listKnownModels(study, page.first, int(page.count))
 		if err != nil {
 			return err
 		}
@@ -244,7 +238,7 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		}
 		s.updateProgress(study.GetId(), func(p *studyProgress) {
 			if p.NextVersion == cursor { // Otherwise CheckFiles has found an earlier model missing.
-				p.NextVersion = end
+				p.NextVersion = page.first + page.count
 			}
 		})
 	}

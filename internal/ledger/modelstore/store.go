@@ -69,7 +69,7 @@ type Ledger interface {
 // ErrMissing only if that replica answered so.
 type Peer func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
 
-// Config holds the dependencies of a Store. Archive, Objects and the last three fields are optional.
+// Config holds the dependencies of a Store. Archive, Objects and the last four fields are optional.
 type Config struct {
 	FS        vfs.FS
 	Directory string
@@ -88,6 +88,8 @@ type Config struct {
 	IsSegmentLost func(segment.Reference) bool
 	// IsLossAccepted reports whether the ledger records that no member had a model. That stands for the answer of a peer that is down.
 	IsLossAccepted func(studyID uint32, version uint64) bool
+	// AllowsArchiveGaps reports whether every replica can read a state in which a block without a segment precedes one with a segment.
+	AllowsArchiveGaps func() bool
 }
 
 // Store is safe for concurrent use.

@@ -27,7 +27,7 @@ func (s *server) recordAllRepairs(ctx context.Context) error {
 		}
 	}
 	for item := range accepted {
-		if archivedVersion, _ := s.ledger.GetModelArchiveRange(item.StudyID); item.IsBlock && item.Version <= archivedVersion {
+		if item.IsBlock && s.ledger.FindUnarchivedVersion(item.StudyID, item.Version) > item.Version {
 			continue // The check of its segment covers it.
 		}
 		for _, model := range item.ListModels() {

@@ -154,6 +154,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 		IsLossAccepted: func(studyID uint32, version uint64) bool {
 			return s.ledger.GetState().IsModelLossAccepted(studyID, version)
 		},
+		AllowsArchiveGaps: func() bool { return s.ledger.GetState().ClusterVersion >= historyClusterVersion },
 	}); err != nil {
 		return nil, err
 	}

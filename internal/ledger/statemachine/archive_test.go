@@ -195,3 +195,44 @@ func TestNewLedgerReadsTheSegmentsOfADamagedOne(t *testing.T) {
 	require.NoError(t, m.ledger.RestoreCheckpoint("checkpoint", state.AppliedIndex))
 	require.Equal(t, expected, describeHistory(t, m.ledger, state.Position))
 }
+
+func TestGapsBetweenModelSegmentsSurviveARestartAndASnapshot(t *testing.T) {
+	m := newAgedMachine(t)
+	m.upgradeLedger(t)
+	m.waitForSegments(t)
+	archiveBlocks := func(ledger *Ledger, firstVersions ...uint64) {
+		for _, first := range firstVersions {
+			require.NoError(t, ledger.ArchiveModels(1, first, &[auditindex.BlockSize][]byte{{byte(first / auditindex.BlockSize)}}, 0))
+		}
+		_, err := ledger.FlushEntries(t.Context())
+		require.NoError(t, err)
+	}
+	requireUnarchived := func(ledger *Ledger, expectedVersions map[uint64]uint64) {
+		for version, expected := range expectedVersions {
+			require.Equal(t, expected, ledger.FindUnarchivedVersion(1, version), "version is %d", version)
+		}
+	}
+	archiveBlocks(m.ledger, 65, 257)
+	require.NoError(t, m.ledger.Close())
+	m.openLedger(t)
+	requireUnarchived(m.ledger, map[uint64]uint64{0: 0, 1: 1, 64: 64, 65: 129, 128: 129, 256: 256, 257: 321, 400: 400})
+	firstModels, err := m.ledger.ListModelSegments()
+	require.NoError(t, err)
+	require.Len(t, firstModels, 2)
+
+	state, err := m.ledger.CreateCheckpoint(t.Context(), "checkpoint")
+	require.NoError(t, err)
+	options := m.ledger.options
+	options.Directory = "recipient"
+	recipient, err := Open(options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, recipient.Close()) }()
+	archiveBlocks(recipient, 1, 193, 385)
+	require.NoError(t, recipient.RestoreCheckpoint("checkpoint", state.AppliedIndex))
+	requireUnarchived(recipient, map[uint64]uint64{1: 129, 193: 321, 385: 449})
+	model, err := recipient.ReadArchivedModel(1, 193)
+	require.NoError(t, err)
+	require.Equal(t, []byte{3}, model)
+	archiveBlocks(recipient, 129)
+	requireUnarchived(recipient, map[uint64]uint64{1: 321})
+}

@@ -30,6 +30,11 @@ func (l *Ledger) GetModelArchiveRange(studyID uint32) (archivedVersion, archivab
 	return l.current.Load().db.GetModelArchiveRange(studyID)
 }
 
+// FindUnarchivedVersion calls that method of the current database.
+func (l *Ledger) FindUnarchivedVersion(studyID uint32, version uint64) uint64 {
+	return l.current.Load().db.FindUnarchivedVersion(studyID, version)
+}
+
 // ArchiveModels stores the verified models of the block that begins at firstVersion as a segment. The state refers to it
 // durably after the next FlushEntries. For a block that is archived, it writes the local copy again. Calls must not overlap.
 func (l *Ledger) ArchiveModels(studyID uint32, firstVersion uint64, models *[auditindex.BlockSize][]byte, publishTimeMs int64) error {
@@ -48,7 +53,7 @@ func (l *Ledger) ArchiveModels(studyID uint32, firstVersion uint64, models *[aud
 	return err
 }
 
-// ReadArchivedModel returns the model of a version that GetModelArchiveRange reports as archived.
+// ReadArchivedModel returns the model of a version that FindUnarchivedVersion skips.
 func (l *Ledger) ReadArchivedModel(studyID uint32, version uint64) ([]byte, error) {
 	return readStore(l, func(s *store) ([]byte, error) { return s.db.ReadModel(studyID, version) })
 }
@@ -65,6 +70,9 @@ func (l *Ledger) ListModelSegments() (map[segment.Hash]*fedfencev1.LostModel, er
 		for _, entry := range s.head.Load().studies {
 			archivedVersion, _ := s.db.GetModelArchiveRange(entry.study.Id)
 			for version := uint64(1); version <= archivedVersion; version += auditindex.BlockSize {
+				if s.db.FindUnarchivedVersion(entry.study.Id, version) == version {
+					continue
+				}
 				reference, err := s.db.ReadModelReference(entry.study.Id, version)
 				if err != nil {
 					return nil, err
