@@ -40,7 +40,7 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Overlap | 50 random kills, pauses and partitions without waiting for recovery, with and without lost disks. |
 | Gateway, segments | The gateway is killed, paused, isolated, wiped or rolled back. Every segment of a replica is corrupted. |
 | Peak traffic | At 8 times the rate of writes and 3 times that of check-ins: the leader and an aggregator are killed; a minority with the leader is wiped. |
-| Lasting | 19 more faults of 30 s each, in fixed order: each kind of link cut in either or both directions; the leader, a follower or an aggregator at a round trip of 260 ms, or stopped for 150 of every 200 ms. `progress/publishes-during-fault` requires a version every 20 s of each study with rounds of 1 s or more. |
+| Lasting | 19 more faults of 30 s each, in fixed order: each kind of link cut in either or both directions; the leader, a follower or an aggregator at a round trip of 260 ms, or stopped for 150 of every 200 ms. `progress/publishes-during-fault` requires a version every 20 s of each study. Only the distant leader exempts the study with rounds of 200 ms, which published nothing for 30 s then, with three and with five replicas. In the other 18 faults of those two runs, no gap exceeded 10.4 s. |
 | Secrets | Both are rotated while a minority and an aggregator are down. Last of all, an aggregator, the gateway and the leader are revoked and left running, and then all other nodes are killed. |
 | Upgrade, on request | `1f132b5` serves the whole workload, without the ninth study. A partition, wipe, kill or pause follows each node's upgrade, and all nodes are killed as the cluster version rises. Those studies then continue through all other faults. |
 

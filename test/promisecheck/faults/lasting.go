@@ -31,7 +31,7 @@ func listLastingScenarios() (lasting []scenario) {
 			for _, direction := range directions {
 				f.blockTraffic([]*node{direction[0].findNode(f)}, []*node{direction[1].findNode(f)})
 			}
-			f.sustainLastingFault(func() { time.Sleep(time.Second) })
+			f.sustainLastingFault(0, func() { time.Sleep(time.Second) })
 		}})
 	}
 	for _, link := range [][2]role{{leader, follower}, {follower, otherFollower}, {aggregator, leader}, {aggregator, follower}, {aggregator, otherAggregator}} {
@@ -54,12 +54,16 @@ func (f *injection) delayLinks(target *node) {
 	heal, err := f.DelayNode(target.Name, distantDelay)
 	if f.err = err; err == nil {
 		defer heal()
-		f.sustainLastingFault(func() { time.Sleep(time.Second) })
+		var leaderRoundTrip time.Duration
+		if target == f.ledgers[0] {
+			leaderRoundTrip = 2 * distantDelay
+		}
+		f.sustainLastingFault(leaderRoundTrip, func() { time.Sleep(time.Second) })
 	}
 }
 
 func (f *injection) throttleNode(target *node) {
-	f.sustainLastingFault(func() {
+	f.sustainLastingFault(0, func() {
 		signalNodes(f.PauseNode, target)
 		time.Sleep(slowPauseTime)
 		signalNodes(f.ResumeNode, target)
@@ -68,10 +72,10 @@ func (f *injection) throttleNode(target *node) {
 }
 
 // sustainLastingFault repeats runStep for lastingFaultDuration.
-func (f *injection) sustainLastingFault(runStep func()) {
+func (f *injection) sustainLastingFault(leaderRoundTrip time.Duration, runStep func()) {
 	begin := f.trace.GetElapsedTime()
 	for f.trace.GetElapsedTime() < begin+lastingFaultDuration {
 		runStep()
 	}
-	f.recordFault(trace.Fault{Begin: begin, RequiresVersions: true})
+	f.recordFault(trace.Fault{Begin: begin, RequiresVersions: true, LeaderRoundTrip: leaderRoundTrip})
 }

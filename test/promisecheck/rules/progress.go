@@ -5,9 +5,6 @@ import "time"
 // maxPublicationGap allows for the detection of a broken link, and the rounds of up to 4 s that it affects. The documents promise no figure.
 const maxPublicationGap = 20 * time.Second
 
-// minCheckedRoundMs exempts the study with rounds of 200 ms, which end within one round trip to a distant server.
-const minCheckedRoundMs = 1000
-
 // checkProgress bounds the time between each study's versions during a lasting partial fault.
 func (c *checker) checkProgress() {
 	const rule = "progress/publishes-during-fault"
@@ -25,7 +22,7 @@ func (c *checker) checkProgress() {
 		}
 		key := "max-publication-gap-ms/" + fault.Name
 		for _, study := range c.Studies {
-			if study.GetConfig().GetDurationMs() < minCheckedRoundMs {
+			if int64(study.GetConfig().GetDurationMs()) < fault.LeaderRoundTrip.Milliseconds() {
 				continue
 			}
 			previousTime := fault.Begin

@@ -190,6 +190,8 @@ type Fault struct {
 	NoMajority bool
 	// RequiresVersions means that every study must keep publishing during the fault.
 	RequiresVersions bool
+	// LeaderRoundTrip is added to each link of the leader. RequiresVersions exempts a study whose rounds are shorter.
+	LeaderRoundTrip time.Duration
 }
 
 // Disruption spans a scenario that restarts all aggregators or separates them, and its recovery.
