@@ -192,6 +192,9 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			require.Equal(t, []string{query.KindEvaluation, query.KindStatistics}, []string{basicEvaluation.Kind, basicStatistics.Kind})
 
 			clustertest.RequireFailure(t, "must precede training", e.Directory, "study", "statistics", "heart", "--standardize")
+			settings, _, _ := strings.Cut(strings.Replace(fmt.Sprintf(heartStudy, privacy), "name: heart", "name: follow-up", 1), "model:")
+			runCommand("study", "create", writeTextFile(t, fmt.Sprintf("%smodel: {file: %q}", settings, modelPath)))
+			clustertest.RequireFailure(t, "initial model is already trained", e.Directory, "study", "statistics", "follow-up", "--standardize", limit)
 			require.Subset(t, clustertest.RequireJSON[[]study.ResultRecord](t, e.Directory, "study", "results", "heart"),
 				[]study.ResultRecord{statistics, evaluation})
 			require.Regexp(t, `training +\d+%`, runCommand("study", "show", "heart", "--rounds=100"))

@@ -15,6 +15,12 @@ func TestCommitTimeAdvancesTheStateWithoutARecord(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return s.CommitTime(c.ctx) == nil && s.GetLedger().GetState().TimeMs > startTimeMs
 		}, testTimeout, 5*time.Millisecond)
+		// An idle leader also stores its time, but only every 5 s, so it cannot add an entry during each call.
+		for range 5 {
+			previousIndex := s.GetLedger().GetState().AppliedIndex
+			require.Eventually(t, func() bool { return s.CommitTime(c.ctx) == nil }, testTimeout, 5*time.Millisecond)
+			require.Greater(t, s.GetLedger().GetState().AppliedIndex, previousIndex)
+		}
 	}
 	c.checkHistory(c.servers...)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"net/http"
 	"regexp"
 	"runtime"
 	"testing"
@@ -11,9 +12,13 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -151,4 +156,51 @@ func TestPublicReadHoldsNoResponseWhileItWaitsForMemory(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 2, buildCount)
 	})
+}
+
+func TestCallThatWaitsForMemoryHoldsNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := new(pools).getPool(scanLane, "")
+		buildResponse := func(sizeBytes int) error {
+			call := &admittedCall{policy: policy{lane: scanLane}, pool: shared}
+			defer call.finishCall()
+			_, err := call.buildResponse(t.Context(), func() (connect.AnyResponse, error) {
+				return connect.NewResponse(&fedfencev1.GetModelResponse{Model: make([]byte, sizeBytes)}), nil
+			})
+			return err
+		}
+		other := shared.memory.NewReservation(new(admission.Lease), scanLane.memoryBytes)
+		require.True(t, other.TryGrow(scanLane.memoryBytes))
+		var largeCalls errgroup.Group
+		for range runtime.GOMAXPROCS(0) {
+			largeCalls.Go(func() error { return buildResponse(slotBytes) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		assert.NoError(t, buildResponse(0))
+		assert.Zero(t, time.Since(startTime), "time for which the small call waited")
+		other.Release()
+		require.NoError(t, largeCalls.Wait())
+	})
+}
+
+// observingWriter calls onWrite where a slow client would block the write.
+type observingWriter struct {
+	http.ResponseWriter
+	onWrite func()
+}
+
+func (w observingWriter) Write(data []byte) (int, error) {
+	w.onWrite()
+	return len(data), nil
+}
+
+func TestCallHoldsNoSlotWhileItWritesItsResponse(t *testing.T) {
+	call := &admittedCall{policy: policy{lane: scanLane}, pool: &pool{slots: semaphore.NewWeighted(1)}}
+	require.NoError(t, call.acquireSlot(t.Context()))
+	isSlotFree := false
+	writer := &guardedWriter{call: call, ResponseWriter: observingWriter{onWrite: func() { isSlotFree = call.slots.TryAcquire(1) }}}
+	_, err := writer.Write([]byte("response"))
+	require.NoError(t, err)
+	require.True(t, isSlotFree)
 }

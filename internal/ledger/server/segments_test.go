@@ -88,6 +88,12 @@ func (c *testCluster) requireOldestHistory(patient testPatient) {
 	})
 	require.NoError(c.t, err)
 	require.Len(c.t, audit.GetContributions(), int(contributionsPerPatient))
+	history, err := c.connectAs(pki.RoleAuditor, 1).GetAudit(c.ctx, &fedfencev1.GetAuditRequest{
+		Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: patient.id[:]}, OmitsContributions: true,
+	})
+	require.NoError(c.t, err)
+	require.Empty(c.t, history.GetContributions())
+	require.Len(c.t, history.GetMandates(), len(audit.GetMandates()))
 	stream, err := c.connectAs(pki.RoleAuditor, 2).ExportRecords(c.ctx, &fedfencev1.ExportRecordsRequest{})
 	require.NoError(c.t, err)
 	recordCount := 0

@@ -65,3 +65,17 @@ func TestRoundsWithLargeQueriesAreListedInBoundedResponses(t *testing.T) {
 		require.True(t, proto.Equal(&fedfencev1.ListRoundsResponse{Rounds: page.Rounds[:expectedCount]}, &fedfencev1.ListRoundsResponse{Rounds: rounds}))
 	}
 }
+
+// An idle leader also stores its time, but only every 5 s, so it cannot add an entry during each request.
+func TestEachRequestWithCommitsTimeAppliesAnEntry(t *testing.T) {
+	t.Parallel()
+	s, patient := startSingleReplica(t)
+	for range 5 {
+		previousIndex := s.ledger.GetState().AppliedIndex
+		patient.c.waitUntil(func() bool {
+			_, err := studyService{s}.GetClusterInfo(t.Context(), &fedfencev1.GetClusterInfoRequest{CommitsTime: true})
+			return err == nil
+		})
+		require.Greater(t, s.ledger.GetState().AppliedIndex, previousIndex)
+	}
+}
