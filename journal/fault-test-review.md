@@ -156,3 +156,24 @@ These are by the author of the fixes, a model.
 | `TestRelayedWriteWaitsForAKnownLeader`, `30b0841` | It calls `relayWrite` again. |
 | `TestTimeoutWithinARequestIsRetryable` | The server's timeout is 1 s again, and the test's handshakes have a separate one. The refusal must come after 1 to 30 s. Originally it could take 60 s. |
 | `runForReport` in `test/acceptance` | The exit status must agree with the report, and only time limits and the fractions of rounds and updates may be missed. The fault workload must include half of its updates, and included over 91% in 14 runs. `cohorts.json` has too few rounds for that check, and missed it in 2 of 20. |
+
+## Handshake timeouts, pooled connections and cores
+
+A model that wrote none of these changes reviewed them.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `HandshakeTimeout` of an hour in the test server of `deviceapi`, `488be4e` | **As strict** | No test there stalls a handshake, and the value applies only before the first request. `TestTimeoutClosesAnIdleConnection` fails if the default is not `StallTimeout`. |
+| [Waits for a pooled connection](fault-runs.md#waits-for-pooled-connections) are outside the attempt's timeout | **The limits are as strict; pooled runs retry less** | Latency and recovery limits count from the scheduled time, so they include the wait: see `TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn`. The fault workloads of `test/acceptance` use per-device connections, which have no such wait. |
+| Four cores for the replicas of `overload.json` | **Less strict, and not restored** | The workload's limits are the same, and four cores are the default. But those runs are no evidence for `--server-cores 1`, which [missed its p99](second-final-measurements.md). CI runs neither. |
+
+Another model, which wrote none of them, confirmed those three verdicts, and reviewed these:
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The columns of `TestRemovedColumnIsNotReadUnderANewGrant`, `8629912` | **As strict** | The steps are the same, and begin with the columns of the fixture's grant. It fails without the union in memory, and without the file. |
+| A second approval that lowers the charge, `314b0a7` | **Changed with the product** | The removed case required the immediate retirement, which was the bug. The new test requires that the mandate is in the open round and in no later one, also after restarts and a replay. The naive model still forbids a revival. |
+| `runBriefOutages`, `de6a361` | **As strict** | The scenario, seeds, rounds and limit are the same. |
+| A write that precedes its enrollment, `eab25bc` | **Stricter** | The expected failure's original steps are now a passing test, for three kinds of write. The script shows what remains beyond 5,000 rejections. |
+| The progress rule of the promise check | **Stricter** | It exempted the study with rounds of 200 ms from all 19 lasting faults, and now from one. A further run with three replicas, at a load average of 50 to 100 on 32 cores, had no violation. Its longest gap was 13.3 s, beside the distant leader. |
+| Two pending connections, `0e5c3cb`; a revoked node as a partition, `93333de` | **As strict now; stricter** | The first test requires the reset of both older connections. The second also checks that a revoked aggregator admits nothing. |

@@ -208,3 +208,27 @@ Six failed none of the tests that were tried, and are marked. No test had applie
 | `status` fails while a voter lacks models | **None:** `TestWipesThatWaitForStatusLoseNothing` asked while the replica was a learner. It now waits for the vote. |
 
 Not tried: the pacing of handshakes, Raft's timeouts on a congested link, the lanes, the repair of lost history, and a device's files.
+
+## Fixes without a file in `bugs/`
+
+Each [bug's file](bugs) says whether its test fails without the fix. These fixes of the two reviews of `1f132b5` have no such file. Each was undone with `go test -overlay`, or in a copy of the Python package, at `ae4f5aa`.
+
+| Fix | Fails without it |
+| --- | --- |
+| A command rewrites only the parts of a study that it changes | `TestStudyCommandsWriteOnlyThePartsThatTheyReplace` |
+| A read has one snapshot, and its failure stops nothing | `TestReceiptsDuringAmendmentsSucceed`, `TestFailedReadStopsNoRevocation` |
+| Raft's timeouts grow on a congested link | `TestCongestedLinksKeepTheirLeader` |
+| A write's backoff ends at 2 s, not 32 s | `TestOldWriteRetriesEveryOneToTwoSeconds` |
+| The least replicated history is fetched first | `TestLeastReplicatedSegmentsAreFetchedFirst` |
+| A deleted object is reported as lost | `TestLostObjectsAreReportedAndRepairedFromABackup` |
+| The scrub reads only an object's header | `TestObjectsAreEncryptedVerifiedAndReplaced` |
+| One failing object ends no upload pass | `TestOneFailingObjectBlocksNoOtherUpload` |
+| No automatic approval outside a loopback cluster | `TestStudyIsNeverApprovedAutomaticallyOutsideALoopbackCluster` |
+| The gradient bound and the minimum count follow from the noise | `TestDefaultPrivateModelMatchesThePooledFit`, `TestDefaultMinimumOfContributorsFollowsFromTheNoise` |
+| An evaluation reports clamping, and its figures agree | `TestEvaluationReportsTheClampedShare`, `TestNoisyFiguresOfAClassifierAgreeAndCoverThePooledOnes` |
+| Training leaves the cost of a query | `TestTrainingLeavesTheCostOfAQuery` |
+| Spent budgets stop training rounds | `TestStudyWithSpentBudgetsOpensOnlyQueriesUntilAPatientJoins`, by its timeout |
+| A result of Flower's `to_client()` trains | `test_result_of_to_client_trains` |
+| A `fit` that holds the GIL gives zeros | `test_fit_that_holds_the_gil_past_the_deadline_gives_zeros` |
+| A second browser selects no removed device, and shows the checksum | `TestRemovedDeviceIsNotSelectedInAnotherBrowser`, for each |
+| A recovery code is not sent as an enrollment code | `TestRecoveryCodeInEnrollmentFieldIsNeverSent`, `TestNoPartOfARecoveryCodeIsSentAsAnEnrollmentCode` |

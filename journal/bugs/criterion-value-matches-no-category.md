@@ -6,5 +6,6 @@
 - **Cause:** only `=` was checked against the categories, and only ASCII quotes were removed.
 - **Fix:** `Spec.CheckCriterion` checks both operators, and `ParseCriterion` removes typographic quotes.
 - **Test:** `TestComparisonsThatCannotMatchAreRefused` and `TestCriterionHasOneValue`. The case failed at 1f132b5.
-  The first test fails if `CheckCriterion` accepts a value that matches no category. The second was not run without the fix.
+  The first test fails if `CheckCriterion` accepts a value that matches no category.
+  The second fails without `valueListPattern`.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** Only a running replica replaced a malformed file.
 - **Fix:** `member add` and `init add` replace it too. An I/O error still stops them, because an unmarked original could lead alone.
 - **Test:** The step `damage-original` of `TestOnlyTheServingDirectoryLeadsAfterMemberAdd`.
+  It fails if the malformed file is not replaced.
 - **Cost:** None.

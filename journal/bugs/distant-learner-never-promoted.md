@@ -6,4 +6,5 @@
 - **Cause:** Promotion required the commit index of at most 50 ms ago.
 - **Fix:** It requires that of 5 s ago, and the latest membership entry.
 - **Test:** `TestSlowLearnerIsPromotedWhileWritesContinue`, written after the fix.
+  It fails if promotion requires the commit index of 50 ms ago.
 - **Cost:** A new voter may lag by up to 5 s.

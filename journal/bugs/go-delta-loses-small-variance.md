@@ -6,4 +6,5 @@
 - **Cause:** `Update.Delta` is a float32 difference. The phone library computed it too.
 - **Fix:** `Update.Parameters` takes the trained values, and the library subtracts statistics in float64. The phone library and the example use it. A trainer that computes `Delta` itself has lost the value before the library gets it.
 - **Test:** `TestTrainedParametersKeepAVarianceFarBelowItsParent` has the values and the tolerance of the case, and replaces it. The case passes only if its trainer returns `Parameters`.
+  The test fails if statistics are encoded from the float32 difference.
 - **Cost:** none.

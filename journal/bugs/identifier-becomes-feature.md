@@ -6,4 +6,5 @@
 - **Cause:** the check saw only the first 1,001 values, and measured lengths after parsing.
 - **Fix:** the extremes and the length come from every cell, as written.
 - **Test:** `TestManyOrPaddedIdentifiersAreNoFeature`.
+  It fails if only 1,001 cells count, and if lengths are measured after parsing.
 - **Cost:** none.

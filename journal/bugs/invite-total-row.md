@@ -6,4 +6,5 @@
 - **Cause:** the labels were English, and any last row that began with one counted as totals.
 - **Fix:** see [totals-row-read-as-record](totals-row-read-as-record.md). The labels include Vietnamese ones, and a last row with other words is a record.
 - **Test:** `TestRowOfTotalsIsRefusedAndAValueIsNot`.
+  It fails without the Vietnamese labels.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** neither stored the server list that it had learned.
 - **Fix:** `backup` keeps it in the backup's file `servers`, and the portal in the user's cache directory, which its systemd unit now provides.
 - **Test:** `TestClientsFollowServersThatMoveInTurn`.
+  It fails if neither stores the list.
 - **Cost:** the new unit must be installed. A backup that does not run between two moves still needs the new `cluster.json`.

@@ -6,4 +6,5 @@
 - **Cause:** its own filter had no error result.
 - **Fix:** it shares `EvaluateCriterion` with files, and leaves the selection for a built-in model to that model's reader.
 - **Test:** `TestCriterionCellWithAUnitIsAnErrorUnlessAnotherCriterionExcludesIt`.
+  It fails if the filter drops the error.
 - **Cost:** none.

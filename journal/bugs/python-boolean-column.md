@@ -6,4 +6,5 @@
 - **Cause:** `parse_number` parsed their text.
 - **Fix:** they are 1 and 0, except among categories that list `true` or `false`.
 - **Test:** `test_boolean_is_a_number_or_its_own_category`.
+  It fails if `parse_number` parses their text.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** only the shape (N,) was expanded.
 - **Fix:** probabilities and labels may have either shape.
 - **Test:** `test_probabilities_of_the_second_class_may_be_one_column`.
+  It fails if only the shape (N,) is expanded.
 - **Cost:** none.

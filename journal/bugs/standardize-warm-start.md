@@ -6,4 +6,5 @@
 - **Cause:** the check only compared the head with version 0.
 - **Fix:** the command refuses a built-in model whose biases are not 0, and any other model with an earlier standardization. Trained weights of a researcher's own model cannot otherwise be told from random ones.
 - **Test:** `TestTrainedInitialModelIsRecognized`. The case failed without the fix.
+  That test passes if the command ignores the result, so `TestStudyWithoutASampleRunsFromStatisticsToEvaluation` now requires the refusal, and fails without it.
 - **Cost:** none.

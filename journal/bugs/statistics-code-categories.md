@@ -5,5 +5,6 @@
 - **Symptom:** the counts were 8, 0, 4 and 0, for 2, 6, 1 and 3.
 - **Cause:** categories were compared as numbers.
 - **Fix:** `cells.FindValue` and its Python equivalent compare codes exactly.
-- **Test:** `TestCodesAreComparedExactly` and `test_statistics_count_codes_exactly`. Not run without the fix; the case failed at 1f132b5.
+- **Test:** `TestCodesAreComparedExactly` and `test_statistics_count_codes_exactly`. The case failed at 1f132b5.
+  Both tests fail if categories are compared as numbers.
 - **Cost:** none.

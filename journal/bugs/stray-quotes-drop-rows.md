@@ -6,4 +6,5 @@
 - **Cause:** two ditto or inch marks are one valid multiline cell.
 - **Fix:** a multiline cell is refused if its first line and a later one would each be a whole row without the quotes. An address with line breaks still reads.
 - **Test:** `TestErrorsNameLineAndCause`, `TestVariantsEqualCleanFile`.
+  The first fails without `enclosesRow`.
 - **Cost:** none.

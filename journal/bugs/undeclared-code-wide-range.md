@@ -6,4 +6,5 @@
 - **Cause:** a code was refused only six scales below the mean.
 - **Fix:** a negative code is refused below the declared range. Without a range, it is also refused if the file has no other negative value in that column.
 - **Test:** `TestUndeclaredNegativeCodeIsRefusedUnlessTheColumnHasSuchValues`.
+  It fails if a negative code is refused only six scales below the mean.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** Only unary responses were charged, and a message was limited by count.
 - **Fix:** Each message of a stream has at most about 256 KiB, and takes a slot and memory (03b5111). One holder of a credential now gets half of the pool.
 - **Test:** `TestStreamMessageWaitsForMemory` and `TestUnsentResponsesOfOneResearcherLeaveMemoryForOthers`.
+  The first fails if a message takes no memory, and the second without the share of each holder.
 - **Cost:** None measured.

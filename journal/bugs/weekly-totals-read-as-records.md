@@ -6,4 +6,5 @@
 - **Cause:** a total was compared only with all rows since the previous one.
 - **Fix:** a file is also refused if every such row has a sum of at least 100 in one of three other layouts.
 - **Test:** `TestSumsAreRefusedWithAnyLabelAndLayout`.
+  It fails without `hasBlockSums`.
 - **Cost:** another pass over a file with such a label, which holds its rows in memory.

@@ -6,4 +6,5 @@
 - **Cause:** `findHeader` preferred the wider of two headers.
 - **Fix:** an earlier row that shares two names with the chosen header, and has a row of its own, is the header. The later one is then refused with its line. See also [wider-header-drops-invitations](wider-header-drops-invitations.md).
 - **Test:** `TestErrorsNameLineAndCause`.
+  It fails without `hasRowBefore`.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** the YAML decoder omits null elements from a list of strings.
 - **Fix:** every list element and key of a study file that is spelled as null is text.
 - **Test:** `TestNullAndLeadingZerosAreNotReadAsOtherValues`.
+  It fails if null is not marked as text.
 - **Cost:** none.

@@ -6,4 +6,5 @@
 - **Cause:** the YAML decoder reads a leading zero as octal.
 - **Fix:** wherever a study file would decode such an integer as a number, it is an error that names the line. As a category it stays text.
 - **Test:** `TestNullAndLeadingZerosAreNotReadAsOtherValues`.
+  It fails if an octal integer is not marked as text.
 - **Cost:** none.
