@@ -8,4 +8,4 @@
   Without a `signer_key`, the ledger stores the hash of the payload, while it has fewer than 5,000 such rows. A forgery for an enrolled key gets another hash. So it cannot block the authentic write, and it needs the same commit as an unknown patient's write.
   The remainder has no complete fix. The ledger cannot tell an early write from a forgery, and no write signs a time or the position of its enrollment. So bounded storage must eventually forget a rejection or withhold a final answer. Beyond the limit these writes still get `BAD_SIGNATURE`: with `unavailable`, no client with a wrong key would get a final answer again.
 - **Test:** `TestEveryWriteThatPrecededItsKeyAuthorizationStaysRejectedWithAnySignature` and `TestWriteThatPrecededItsEnrollmentStaysRejectedWithAnySignature` failed without their fixes. `test/knownbugs/unauthenticated_write_applies_later.py` shows the open part.
-- **Cost:** One row read per consent write, and one more signature check and a commit per stored rejection. Writes without a `signer_key` can use half of the shared limit.
+- **Cost:** One hash per consent write, and one more signature check and a commit per stored rejection. Writes without a `signer_key` can use half of the shared limit.

@@ -175,6 +175,9 @@ func (t *transaction) readRejectionRow(k schema.Key, value any) error {
 }
 
 func (s *store) loadRejectedGrants() error {
+	if err := s.loadUnauthenticatedHashes(); err != nil {
+		return err
+	}
 	s.hasRejectedGrant = make(map[protocol.PatientID]bool)
 	return schema.ScanPrefix(s.db, schema.RejectedGrantTable.NewKey(), func(k schema.Key, _ []byte) error {
 		if len(k) != 1+schema.PatientIDSize+len(protocol.Hash{}) {

@@ -69,6 +69,8 @@ type store struct {
 	restorePosition uint64
 	// hasRejectedGrant holds the patients with a row in RejectedGrantTable.
 	hasRejectedGrant map[protocol.PatientID]bool
+	// unauthenticatedHashes has the hash of each row of storeUnauthenticatedGrant as a string key, so that other writes read no row.
+	unauthenticatedHashes sync.Map
 	// closureTimes has the ledger time at which each closed account was closed.
 	closureTimes map[protocol.PatientID]int64
 

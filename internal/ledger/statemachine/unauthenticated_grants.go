@@ -48,10 +48,20 @@ func (t *transaction) storeUnauthenticatedGrant(hash []byte) (*fedfencev1.Reject
 		if rowCount >= maxUnauthenticatedGrantCount {
 			return newRejection(reasonQuotaExceeded, "the ledger has stored %d unauthenticated grants", rowCount), nil
 		}
+		t.store.unauthenticatedHashes.Store(string(hash), true)
 		t.setRejectionRow(k, uint8(reasonBadSignature))
 		t.setRejectionRow(countKey, rowCount+1)
 	}
 	return newRejection(reasonBadSignature, "the grant has failed authentication"), nil
+}
+
+func (s *store) loadUnauthenticatedHashes() error {
+	return schema.ScanPrefix(s.db, schema.RejectedCallTable.NewKey(), func(k schema.Key, row []byte) error {
+		if len(row) == 1 && row[0] == uint8(reasonBadSignature) {
+			s.unauthenticatedHashes.Store(string(k[1:]), true)
+		}
+		return nil
+	})
 }
 
 func getUnauthenticatedCountKey() schema.Key {
@@ -68,8 +78,12 @@ func (t *transaction) hasFailedAuthentication(grant *fedfencev1.SignedPayload) (
 	if grant == nil {
 		return false, nil
 	}
+	hash := hashSignedGrant(grant)
+	if _, mayHaveRow := t.store.unauthenticatedHashes.Load(string(hash)); !mayHaveRow {
+		return false, nil
+	}
 	var storedReason uint8
-	err := t.readRejectionRow(schema.RejectedCallTable.NewKey().AddBytes(hashSignedGrant(grant)), &storedReason)
+	err := t.readRejectionRow(schema.RejectedCallTable.NewKey().AddBytes(hash), &storedReason)
 	return storedReason != 0, err
 }
 
