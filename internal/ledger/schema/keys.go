@@ -24,7 +24,7 @@ const (
 	ExclusionTable      Table = 'i' // study, first index -> Exclusion
 	RejectedGrantTable  Table = 'j' // patient, write ID -> RejectionReason
 	PatientKeyTable     Table = 'k' // patient, key generation -> position, public key
-	RejectedCallTable   Table = 'l' // hash of a study's command -> RejectionReason
+	RejectedCallTable   Table = 'l' // hash of a command -> RejectionReason
 	MandateRowTable     Table = 'm' // study, index -> MandateRow, until the mandate ends or is retired
 	RoundTable          Table = 'n' // study, number -> Round
 	RevokedHolderTable  Table = 'o' // holder -> number of revocations by name

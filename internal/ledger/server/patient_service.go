@@ -28,15 +28,21 @@ func (s patientService) Write(ctx context.Context, request *fedfencev1.WriteRequ
 	if err != nil {
 		return nil, err
 	}
-	if rejection := outcomes[0].GetRejection(); rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED {
-		// The ledger has not stored this rejection, so another attempt of the grant may still apply.
-		// A batch returns it, because an error would withhold the receipts of other patients.
-		return nil, newUnavailableError(rejection.GetMessage())
-	} else if rejection != nil {
-		return nil, newRejectionError(rejection)
+	if rejection := outcomes[0].GetRejection(); rejection != nil {
+		return nil, newWriteError(rejection)
 	}
 	s.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
 	return &fedfencev1.WriteResponse{Receipt: outcomes[0].GetReceipt()}, nil
+}
+
+// newWriteError is newRejectionError for a consent write.
+func newWriteError(rejection *fedfencev1.Rejection) error {
+	if rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED {
+		// The ledger has not stored this rejection, so another attempt of the write may still apply.
+		// A batch returns it, because an error would withhold the receipts of other patients.
+		return newUnavailableError(rejection.GetMessage())
+	}
+	return newRejectionError(rejection)
 }
 
 func (s patientService) WriteBatch(ctx context.Context, request *fedfencev1.WriteBatchRequest) (*fedfencev1.WriteBatchResponse, error) {

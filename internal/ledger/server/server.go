@@ -191,7 +191,9 @@ func (s *server) commitAsCaller(ctx context.Context, command *fedfencev1.Command
 	if err != nil {
 		return nil, err
 	}
-	if rejection := result.GetRejection(); rejection != nil {
+	if rejection := result.GetRejection(); rejection != nil && isRevocation(command) {
+		return nil, newWriteError(rejection)
+	} else if rejection != nil {
 		return nil, newRejectionError(rejection)
 	}
 	return result.GetRecord(), nil

@@ -210,6 +210,8 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		rejection, err = t.checkAuthorizedKeyCount(c)
 	case IsStudyCall(c.Command):
 		rejection, err = t.keepCallRejected(c, rejection)
+	case c.GetRegistrarRevoke() != nil, c.GetRotateKey() != nil && c.GetRotateKey().KeyGeneration == 0:
+		rejection, err = t.keepRegistrarCallRejected(c, rejection)
 	}
 	if rejection != nil || err != nil {
 		return nil, rejection, err

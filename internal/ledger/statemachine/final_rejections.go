@@ -112,8 +112,7 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 	if t.ClusterVersion < signedTermsVersion || rejection.GetReason() == reasonModelNotDurable {
 		return rejection, nil
 	}
-	k := getRejectedCallKey(c.Command)
-	countKey := schema.RejectionCountTable.NewKey().AddBytes(c.Credential.GetSerialNumber())
+	k, countKey := getRejectedCallKey(c.Command), getRejectedCallCountKey(c.Credential)
 	var storedReason uint8
 	var rowCount uint32
 	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
@@ -140,6 +139,35 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 		return newRejection(fedfencev1.RejectionReason(storedReason), "request_id %x was rejected before, which is final: send a new request", c.RequestId), nil
 	}
 	return rejection, nil
+}
+
+// keepRegistrarCallRejected is keepGrantRejected for a registrar's command that precedes the patient's enrollment. It is a consent
+// write, so maxRejectedCallCount never refuses a valid one. An enrollment code's rotation has a fixed request ID, and is exempt.
+func (t *transaction) keepRegistrarCallRejected(c *command, rejection *fedfencev1.Rejection) (*fedfencev1.Rejection, error) {
+	if t.ClusterVersion < QuotaClusterVersion || rejection != nil && rejection.Reason != reasonNotFound {
+		return rejection, nil
+	}
+	k, countKey := getRejectedCallKey(c.Command), getRejectedCallCountKey(c.Credential)
+	var storedReason uint8
+	var rowCount uint32
+	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
+		return nil, err
+	}
+	switch {
+	case rejection == nil && storedReason != 0:
+		return newRejection(reasonNotFound, "request_id %x was rejected before patient_id was enrolled, which is final: send a new request", c.RequestId), nil
+	case rejection == nil, storedReason != 0:
+	case rowCount >= maxRejectedCallCount:
+		return newRejection(reasonQuotaExceeded, "this credential has %d rejected commands, so the command waits until this cause ends: %s", rowCount, rejection.Message), nil
+	default:
+		t.setRejectionRow(k, uint8(reasonNotFound))
+		t.setRejectionRow(countKey, rowCount+1)
+	}
+	return rejection, nil
+}
+
+func getRejectedCallCountKey(credential *fedfencev1.Credential) schema.Key {
+	return schema.RejectionCountTable.NewKey().AddBytes(credential.GetSerialNumber())
 }
 
 func getRejectedCallKey(message *fedfencev1.Command) schema.Key {
