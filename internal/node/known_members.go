@@ -24,6 +24,8 @@ type KnownMembers struct {
 	AddedNames []string `json:"added_names,omitempty"`
 	// Incarnation is the replica's when `member add` last ran, wherever the replica served. A directory that never had it is superseded.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// IsLowerBound is set if an earlier release had that Incarnation. Its restart keeps no record of it, so only a lower one is superseded.
+	IsLowerBound bool `json:"lower_bound,omitempty"`
 }
 
 // NewKnownMembers returns the content of the file in a new node directory.

@@ -14,6 +14,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// exactIncarnationVersion is the first cluster version whose replicas maintain members.json.
+const exactIncarnationVersion = 3
+
 func newMemberAddCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "add NAME [ADDRESS]",
@@ -52,11 +55,20 @@ func recordIncarnations(ctx context.Context, directory string, exchange *client.
 	if err != nil {
 		return err
 	}
+	info, err := exchange.GetClusterInfo(ctx)
+	if err != nil {
+		return err
+	}
 	for _, member := range status.GetMembers() {
 		if !member.GetVoter() {
 			continue
 		}
-		if err := provision.RecordAdmission(directory, exchange.Cluster(), member, name); err != nil {
+		version := info.GetClusterVersion()
+		if version < exactIncarnationVersion {
+			replica, _ := exchange.GetReplicaStatus(ctx, member.GetName(), client.MaxAttempts(1)) // An unreachable voter may run any release.
+			version = replica.GetMaxClusterVersion()
+		}
+		if err := provision.RecordAdmission(directory, exchange.Cluster(), member, name, version < exactIncarnationVersion); err != nil {
 			return fmt.Errorf("record the incarnation of %s in the cluster directory: %w", member.GetName(), err)
 		}
 	}

@@ -84,6 +84,7 @@ func (r *Replica) storeKnownMembers(isPeriodic bool) {
 	}
 	err := node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, func(stored *node.KnownMembers) {
 		stored.VoterNames, stored.VoterAddresses, stored.AppliedIndex, stored.AddedNames, stored.Incarnation = names, addresses, state.AppliedIndex, nil, 0
+		stored.IsLowerBound = false
 	})
 	if err != nil && !known.hasWriteFailed {
 		r.config.Logger.Error("storing the names of the voters failed", "error", err)

@@ -153,6 +153,9 @@ func Start(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
 	}
+	if known.IsLowerBound && content.Identity.GetIncarnation() >= known.Incarnation {
+		known.Incarnation = 0
+	}
 	r := &Replica{
 		config:    config,
 		startedAt: time.Now(),

@@ -88,7 +88,7 @@ func TestOnlyTheServingDirectoryLeadsAfterMemberAdd(t *testing.T) {
 					if s.server == nil {
 						serveFrom(servingPath)
 					}
-					require.NoError(t, provision.RecordAdmission(c.nodes.Directory, s.node.Cluster, s.GetStatus().GetMember(), added.Name))
+					require.NoError(t, provision.RecordAdmission(c.nodes.Directory, s.node.Cluster, s.GetStatus().GetMember(), added.Name, false))
 					require.NoError(t, s.AddMember(c.ctx, added.Name, added.Address, nil))
 				default:
 					t.Fatalf("unknown step %q", step)
@@ -101,4 +101,35 @@ func TestOnlyTheServingDirectoryLeadsAfterMemberAdd(t *testing.T) {
 			c.stopServer(s)
 		})
 	}
+}
+
+func TestAdmissionByAnEarlierReleaseStopsOnlyAnOlderDirectory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	s := c.servers[0]
+	membersPath, directory := s.config.KnownMembersPath, s.config.Directory
+	// An earlier release ignores members.json.
+	restartWith := func(path string) {
+		c.stopServer(s)
+		s.config.KnownMembersPath = path
+		c.startServer(s)
+	}
+	c.stopServer(s)
+	olderDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(olderDirectory, os.DirFS(directory)))
+	s.config.KnownMembersPath = ""
+	c.startServer(s)
+	c.waitUntilHealthy()
+	added := c.nodes.AddNode(t, pki.RoleLedger)
+	require.NoError(t, provision.RecordAdmission(c.nodes.Directory, s.node.Cluster, s.GetStatus().GetMember(), added.Name, true))
+	require.NoError(t, s.AddMember(c.ctx, added.Name, added.Address, nil))
+	restartWith("")
+	c.waitUntilHealthy()
+
+	s.config.Directory = olderDirectory
+	restartWith(membersPath)
+	c.requireWaiting(s, "has served from another copy")
+	s.config.Directory = directory
+	restartWith(membersPath)
+	c.waitUntilHealthy()
 }

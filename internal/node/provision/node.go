@@ -195,9 +195,9 @@ func recordAddedLedger(directory string, cluster *protocol.Cluster, name string)
 
 // RecordAdmission notes in voter's directory which incarnation is about to admit name. The voter may serve from a copy of that directory.
 // The name stops a copy that was taken during the same incarnation.
-func RecordAdmission(directory string, cluster *protocol.Cluster, voter *fedfencev1.Member, name string) error {
+func RecordAdmission(directory string, cluster *protocol.Cluster, voter *fedfencev1.Member, name string, mayRunEarlierRelease bool) error {
 	return updateKnownMembers(directory, cluster, voter.GetName(), func(known *node.KnownMembers) {
-		known.Incarnation = voter.GetIncarnation()
+		known.Incarnation, known.IsLowerBound = voter.GetIncarnation(), mayRunEarlierRelease
 		if !protocol.IsGateway(name) && !slices.Contains(known.AddedNames, name) {
 			known.AddedNames = append(known.AddedNames, name)
 		}
