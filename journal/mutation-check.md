@@ -211,18 +211,22 @@ Not tried: the pacing of handshakes, Raft's timeouts on a congested link, the la
 
 ## Fixes without a file in `bugs/`
 
-Each [bug's file](bugs) says whether its test fails without the fix. These fixes of the two reviews of `1f132b5` have no such file. Each was undone with `go test -overlay`, or in a copy of the Python package, at `ae4f5aa`.
+Each [bug's file](bugs) says whether its test fails without the fix. These fixes of the two reviews of `1f132b5` have no such file. Each was undone with `go test -overlay`, or in a copy of the Python package or the alerts, at `ae4f5aa` or `70e6f11`.
 
 | Fix | Fails without it |
 | --- | --- |
 | A command rewrites only the parts of a study that it changes | `TestStudyCommandsWriteOnlyThePartsThatTheyReplace` |
 | A read has one snapshot, and its failure stops nothing | `TestReceiptsDuringAmendmentsSucceed`, `TestFailedReadStopsNoRevocation` |
 | Raft's timeouts grow on a congested link | `TestCongestedLinksKeepTheirLeader` |
+| Handshakes are paced on a congested link | `TestCongestedLinkKeepsAFullPendingQueueAndFreesAbandonedConnections` |
+| A revocation in the portal fetches no list of studies | `TestRevocationFetchesNoListOfStudiesAndNoKnownTerms` |
 | A write's backoff ends at 2 s, not 32 s | `TestOldWriteRetriesEveryOneToTwoSeconds` |
 | The least replicated history is fetched first | `TestLeastReplicatedSegmentsAreFetchedFirst` |
 | A deleted object is reported as lost | `TestLostObjectsAreReportedAndRepairedFromABackup` |
 | The scrub reads only an object's header | `TestObjectsAreEncryptedVerifiedAndReplaced` |
 | One failing object ends no upload pass | `TestOneFailingObjectBlocksNoOtherUpload` |
+| Alerts for failing uploads and a dead gateway | `TestAlertRulesPassTheirUnitTests`, for each |
+| The checker follows a clock step, and a failed run keeps its history | `TestClockStepNeitherCausesNorHidesAViolation`, `TestFailedRunKeepsItsHistoryAndLogs` |
 | No automatic approval outside a loopback cluster | `TestStudyIsNeverApprovedAutomaticallyOutsideALoopbackCluster` |
 | The gradient bound and the minimum count follow from the noise | `TestDefaultPrivateModelMatchesThePooledFit`, `TestDefaultMinimumOfContributorsFollowsFromTheNoise` |
 | An evaluation reports clamping, and its figures agree | `TestEvaluationReportsTheClampedShare`, `TestNoisyFiguresOfAClassifierAgreeAndCoverThePooledOnes` |

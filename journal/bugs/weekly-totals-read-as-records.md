@@ -7,4 +7,4 @@
 - **Fix:** a file is also refused if every such row has a sum of at least 100 in one of three other layouts.
 - **Test:** `TestSumsAreRefusedWithAnyLabelAndLayout`.
   It fails without `hasBlockSums`.
-- **Cost:** another pass over a file with such a label, which holds its rows in memory.
+- **Cost:** another pass over a file with such a label, which holds its rows in memory. Lipid panels in long form, in which each row Total is exactly the sum of the adjacent HDL, LDL and VLDL, have the same layout and are refused too. The error names the remedy, which is to put another column first.
