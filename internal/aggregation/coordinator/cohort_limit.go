@@ -50,6 +50,8 @@ type cohortLimit struct {
 	isProbing bool
 	// probeArrivalFraction is the medianArrivalFraction of the round before the last probe, or 0 before the first probe.
 	probeArrivalFraction float64
+	// probeAcceptedCount is the acceptedCount of the round before the current probe.
+	probeAcceptedCount uint32
 	// successCount counts the rounds since the last overload or probe.
 	successCount int
 	// failureCount counts the consecutive overloaded rounds that failed without a limit, or with the smallest one.
@@ -84,7 +86,7 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize || outcome.unfinishedCount < minUnfinishedCount):
 	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
 		next.failureCount = l.failureCount + 1
-	case l.isProbing && isOverloaded && hasFailed:
+	case l.isProbing && isOverloaded && (hasFailed || outcome.acceptedCount < l.probeAcceptedCount):
 	case l.isProbing:
 		next.size = 0
 	case !isOverloaded:
@@ -95,7 +97,7 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 		}
 		next.successCount = l.successCount + 1
 		if l.probeArrivalFraction == 0 || outcome.medianArrivalFraction < l.probeArrivalFraction || next.successCount == probeRoundInterval {
-			next.isProbing, next.probeArrivalFraction = true, outcome.medianArrivalFraction
+			next.isProbing, next.probeArrivalFraction, next.probeAcceptedCount = true, outcome.medianArrivalFraction, outcome.acceptedCount
 		}
 	case hasFailed && selectedCount <= smallestSize:
 		// If the losses do not depend on the cohort size, the same rate of success may suffice with a full cohort.

@@ -162,3 +162,13 @@ func TestFewUnfinishedTransfersStartNoLimit(t *testing.T) {
 	require.Zero(t, cohortLimit{}.applyOutcome(config, roundOutcome{selectedCount: 6, unfinishedCount: 3}).size)
 	require.NotZero(t, cohortLimit{}.applyOutcome(config, roundOutcome{selectedCount: 6, unfinishedCount: 6}).size)
 }
+
+func TestOverloadedProbeKeepsALimitThatYieldsMoreUpdates(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: linkMinContributorCount}
+	probe := cohortLimit{size: 40}.applyOutcome(config, roundOutcome{selectedCount: 40, acceptedCount: 40, medianArrivalFraction: 0.8})
+	require.True(t, probe.isProbing)
+	for acceptedCount, expectedSize := range map[uint32]uint32{20: 40, 39: 40, 45: linkCohortSize} {
+		outcome := roundOutcome{selectedCount: linkCohortSize, acceptedCount: acceptedCount, unfinishedCount: linkCohortSize - acceptedCount, medianArrivalFraction: 1}
+		require.Equal(t, expectedSize, probe.applyOutcome(config, outcome).getCohortSize(config), "acceptedCount %d", acceptedCount)
+	}
+}
