@@ -47,3 +47,23 @@ func TestStudiesWithDifferentRoundTripsAreNotCongestion(t *testing.T) {
 		}
 	}
 }
+
+// A stall of the link causes one burst of retransmissions. The distant study's windows have
+// handshakeCount handshakes per sample, so the smaller count gives fewer than stableDecisionCount decisions.
+func TestOneStallDoesNotMakeDistantDevicesCountAsCongestion(t *testing.T) {
+	for _, handshakeCount := range []int{5, minRoundTripCount} {
+		var m Meter
+		for round := range 12 {
+			if addRoundTrips(&m, 20*time.Millisecond); round == 1 {
+				m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: 60, LossCount: 40, MinRoundTrip: time.Second, MedianRoundTrip: time.Second})
+			}
+			for index := range 20 {
+				m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: handshakeCount, MinRoundTrip: 80 * time.Millisecond, MedianRoundTrip: 120 * time.Millisecond})
+				if round > 2 || index*handshakeCount > stableDecisionCount*minRoundTripCount {
+					require.Zero(t, m.link.congestedCount, "sample %d of round %d with handshakeCount %d", index, round, handshakeCount)
+				}
+			}
+		}
+		require.Zero(t, m.link.rate, "handshakeCount %d", handshakeCount)
+	}
+}

@@ -65,7 +65,7 @@ type congestionDetector struct {
 }
 
 func (d *congestionDetector) addSample(sample Sample) {
-	if sample.RoundTripCount == 0 {
+	if d.evidence.age += sample.Interval; sample.RoundTripCount == 0 {
 		d.delayedCount, d.congestedCount = 0, 0
 		return
 	}
@@ -74,6 +74,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 	if p.RoundTripCount == 0 || sample.MinRoundTrip < p.MinRoundTrip {
 		p.MinRoundTrip = sample.MinRoundTrip
 	}
+	p.Interval += sample.Interval
 	p.RoundTripCount += sample.RoundTripCount
 	p.LossCount += sample.LossCount
 	p.MedianRoundTrip += (sample.MedianRoundTrip - p.MedianRoundTrip) * time.Duration(sample.RoundTripCount) / time.Duration(p.RoundTripCount)

@@ -1,12 +1,18 @@
 package schedule
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// A round trip that rises minRiseCount more times after the first is a growing queue. One more rise may be a third group of devices.
 	minRiseCount = 2
 	// A round trip that stays the same without losses for stableDecisionCount decisions is the devices' own.
 	stableDecisionCount = 6
+	// A limited link can have too few handshakes for those decisions. The limit drains a queue within
+	// maxDrainTime, so a longer delay also ends a conclusion whose evidence is older than maxEvidenceAge.
+	maxDrainTime, maxEvidenceAge = 1500 * time.Millisecond, 5 * time.Second
 )
 
 // queueEvidence distinguishes a queue from the arrival of more distant devices, which also raises every
@@ -14,6 +20,8 @@ const (
 type queueEvidence struct {
 	// hasQueue is the latest conclusion. It outlasts a delay, because at its limit a link has many short ones.
 	hasQueue bool
+	// age is the time since growth or losses last showed a queue, and delayTime the length of the current delay.
+	age, delayTime time.Duration
 	// reference is the decision at which the round trip last changed.
 	reference              Sample
 	riseCount, stableCount int
@@ -25,9 +33,12 @@ type queueEvidence struct {
 func (e *queueEvidence) addDecision(sample Sample, baseLoss float64, isFirst bool) bool {
 	switch {
 	case isFirst:
-		*e = queueEvidence{hasQueue: e.hasQueue, reference: sample}
+		*e = queueEvidence{hasQueue: e.hasQueue, age: e.age, reference: sample}
 	case sample.MinRoundTrip > e.reference.MedianRoundTrip+maxQueueingDelay:
 		e.reference, e.stableCount, e.riseCount = sample, 0, e.riseCount+1
+		if e.riseCount >= minRiseCount {
+			e.hasQueue, e.age = true, 0
+		}
 	case sample.MedianRoundTrip < e.reference.MinRoundTrip-maxQueueingDelay:
 		e.reference, e.stableCount = sample, 0 // The queue drains.
 	default:
@@ -36,12 +47,12 @@ func (e *queueEvidence) addDecision(sample Sample, baseLoss float64, isFirst boo
 	const decay = 1 - 1.0/stableDecisionCount
 	e.handshakeCount, e.lossCount = decay*e.handshakeCount+float64(sample.RoundTripCount), decay*e.lossCount+float64(sample.LossCount)
 	usualLossCount := baseLoss * e.handshakeCount
-	if e.lossCount > usualLossCount+3*math.Sqrt(usualLossCount+1) {
-		e.hasQueue, e.stableCount = true, 0
+	if sample.LossCount > 0 && e.lossCount > usualLossCount+3*math.Sqrt(usualLossCount+1) {
+		e.hasQueue, e.age, e.stableCount = true, 0, 0
 	}
-	if e.stableCount >= stableDecisionCount {
+	e.delayTime += sample.Interval
+	if e.hasQueue && e.age > maxEvidenceAge && e.delayTime > maxDrainTime || e.stableCount >= stableDecisionCount {
 		e.hasQueue, e.riseCount = false, 0
 	}
-	e.hasQueue = e.hasQueue || e.riseCount >= minRiseCount
 	return e.hasQueue
 }
