@@ -65,6 +65,9 @@ func (b Booking) mergeWith(other Booking) Booking {
 	if other.supersedes(b) {
 		b, other = other, b
 	}
+	if b.Flags&flagSelected != 0 && b.Round > other.Round && !other.isAssumed() {
+		other.TurnCount++ // The count of an earlier round cannot include this selection.
+	}
 	b.TurnCount = max(b.TurnCount, other.TurnCount)
 	return b
 }

@@ -13,6 +13,8 @@ type counts struct {
 	Timing
 	// known counts the covered patients with a booking, and windowed those whose device is not always on.
 	covered, known, windowed int
+	// newMandateCount covered patients cannot join the latest round, because they granted after its open.
+	newMandateCount int
 	// booked has the appointments by slot, and bins divides booked[0] by time. Both leave
 	// out patients whose coverage may end first, and devices that are rarely awake.
 	booked []int
@@ -39,6 +41,9 @@ func (c *counts) addEntry(e entry, sign int) {
 	}
 	if !e.isCovered {
 		return
+	}
+	if e.hasNewMandate {
+		c.newMandateCount += sign
 	}
 	if c.covered += sign; e.TimeMs != 0 {
 		c.known += sign

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // phonePatterns are those of phones.json.
@@ -135,5 +136,28 @@ func TestPollingGainsAtMostTwoTurnsUnderRepeatedFaults(t *testing.T) {
 			}
 			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)
 		})
+	}
+}
+
+func TestPollingGainsAtMostTwoTurnsInACohortOfMostPatients(t *testing.T) {
+	for _, cohortSize := range []int{90, 95} {
+		for seed := range uint64(4) {
+			s := scenario{patientCount: 100, cohortSize: cohortSize, pollerCount: 4, roundCount: 100, durationMs: 2000, availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
+			s.onOpen = func(e *exchange, round int) {
+				require.LessOrEqual(t, e.getGreatestLead(), 2, "round %d with cohortSize %d and seed %d", round, cohortSize, seed)
+			}
+			requireFullCohorts(t, runScenario(s, seed), 1)
+		}
+	}
+}
+
+func TestSelectionAtAnAggregatorWithAnOldBookingCountsAsATurn(t *testing.T) {
+	current := Booking{TimeMs: 1, Round: 9, TurnCount: 7, Flags: flagSelected}
+	stale := Booking{TimeMs: 2, Round: 10, TurnCount: 6, Flags: flagSelected}
+	merged := current.mergeWith(stale)
+	require.EqualValues(t, 8, merged.TurnCount)
+	for _, other := range []Booking{current, stale, merged, {TurnCount: 8}} {
+		require.Equal(t, merged, merged.mergeWith(other), "%+v", other)
+		require.Equal(t, merged, other.mergeWith(merged), "%+v", other)
 	}
 }

@@ -20,7 +20,7 @@ func TestKnownBugShortCohortsInRandomWorkloads(t *testing.T) {
 // This is an expected failure: it passes while journal/bugs/short-cohorts-after-graceful-restarts.md is open.
 func TestKnownBugShortCohortsAfterGracefulRestarts(t *testing.T) {
 	var selectedCounts []int
-	for seed := range uint64(10) {
+	for seed := range uint64(100) {
 		for round, result := range runBriefOutages(seed) {
 			if round > 6 && round%7 != 6 {
 				selectedCounts = append(selectedCounts, result.firstHalfCount)
@@ -28,4 +28,22 @@ func TestKnownBugShortCohortsAfterGracefulRestarts(t *testing.T) {
 		}
 	}
 	assert.Less(t, slices.Min(selectedCounts), 99, "cohorts of 100 now fill: update short-cohorts-after-graceful-restarts.md")
+}
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-in-large-cohorts.md is open.
+func TestKnownBugPollingLeadInALargeCohortUnderRepeatedOutages(t *testing.T) {
+	s := scenario{patientCount: 100, cohortSize: 90, pollerCount: 4, roundCount: 100, durationMs: 2000, availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
+	var greatestLead float64
+	s.onOpen = func(e *exchange, round int) {
+		for _, d := range e.devices[:s.pollerCount] {
+			greatestLead = max(greatestLead, float64(d.selectedCount)-getMeanShare(e.devices[s.pollerCount:]))
+		}
+		if round == 5 {
+			e.repeatOutages(2)
+		}
+	}
+	for seed := range uint64(7) {
+		runScenario(s, seed)
+	}
+	assert.Greater(t, greatestLead, 2.0, "the bound now holds: update polling-gains-turns-in-large-cohorts.md")
 }

@@ -56,8 +56,8 @@ type census struct {
 	// meanTurnCount derives from the knownCount patients with a booking.
 	meanTurnCount float64
 	knownCount    int
-	// aheadCount patients are over maxLead ahead.
-	aheadCount int
+	// aheadCount patients are over maxLead ahead, and farAheadCount over a whole turn.
+	aheadCount, farAheadCount int
 	// turnLimit is two turns above those of any punctual device, which full rounds may have displaced.
 	turnLimit uint32
 	// staleCount entries of the latest round had missed turns. The census has read the new bookings of includedStaleCount of them.
@@ -104,6 +104,9 @@ func (s *Schedule) takeCensus() {
 		}
 		if e.isCovered && l.getLead(e.TurnCount) > maxLead {
 			s.census.aheadCount++
+		}
+		if e.isCovered && l.getLead(e.TurnCount) > 1 {
+			s.census.farAheadCount++
 		}
 	}
 }

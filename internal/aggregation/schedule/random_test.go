@@ -51,6 +51,7 @@ func runRandomWorkload(seed uint64) []*exchange {
 func TestCohortsFillInRandomWorkloads(t *testing.T) {
 	// These show the fixed causes in journal/bugs/short-cohorts-in-random-workloads.md.
 	seeds := []uint64{279, 898, 1030, 1073, 1478, 1611, 1687, 1838, 2039, 3455, 3512, 4218, 4310, 5950}
+	seeds = append(seeds, 1907, 3880) // These need standby devices that are ahead, after an absence and after regrants.
 	for seed := range *seedCount {
 		seeds = append(seeds, seed)
 	}
