@@ -172,7 +172,7 @@ func AddNode(directory string, planned Node) (string, error) {
 	}
 	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
 	if err == nil && planned.Role == pki.RoleLedger && !planned.IsGateway {
-		err = recordAddedLedger(directory, cluster, name)
+		err = errors.Join(recordAddedLedger(directory, cluster, name), addLedgerToAggregators(directory, cluster, protocol.Server{Name: name, Address: planned.Address}))
 	}
 	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(GetNodePath(directory, name)))
@@ -187,6 +187,25 @@ func recordAddedLedger(directory string, cluster *protocol.Cluster, name string)
 			continue
 		}
 		if err := updateKnownMembers(directory, cluster, server.Name, func(known *node.KnownMembers) { known.AddedNames = append(known.AddedNames, name) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addLedgerToAggregators lists added in the aggregators' cluster files, so that one that is installed later finds the current replicas.
+func addLedgerToAggregators(directory string, cluster *protocol.Cluster, added protocol.Server) error {
+	for _, server := range cluster.Aggregators {
+		nodeDirectory := GetNodePath(directory, server.Name)
+		nodeCluster, err := protocol.LoadCluster(GetClusterPath(nodeDirectory))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The directory was moved to the node's machine.
+		} else if err != nil {
+			return err
+		}
+		// A failed call may have listed the name with another address.
+		nodeCluster.Ledgers = append(slices.DeleteFunc(nodeCluster.Ledgers, func(s protocol.Server) bool { return s.Name == added.Name }), added)
+		if err := writeClusterFile(nodeDirectory, nodeCluster); err != nil {
 			return err
 		}
 	}

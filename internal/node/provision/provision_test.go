@@ -173,3 +173,21 @@ func TestMissingRoleIsIssuedOnlyIfItNeverWas(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "reviewer/reviewer", holder.String())
 }
+
+func TestAggregatorDirectoryListsAnAddedLedger(t *testing.T) {
+	directory := createCluster(t)
+	nodeDirectory := GetNodePath(directory, "aggregator-0")
+	edited, err := protocol.LoadCluster(GetClusterPath(nodeDirectory))
+	require.NoError(t, err)
+	edited.Ledgers[0].Address = "private.test:1"
+	require.NoError(t, writeClusterFile(nodeDirectory, edited))
+
+	name, err := AddNode(directory, Node{Role: pki.RoleLedger, Address: "new.test:1"})
+	require.NoError(t, err)
+	_, err = AddNode(directory, Node{Role: pki.RoleLedger, Address: "gateway.test:1", IsGateway: true})
+	require.NoError(t, err)
+
+	config, err := node.LoadConfig(nodeDirectory)
+	require.NoError(t, err)
+	require.Equal(t, append(edited.Ledgers, protocol.Server{Name: name, Address: "new.test:1"}), config.Cluster.Ledgers)
+}
