@@ -151,7 +151,9 @@ func (p *publication) updateCohortLimit() {
 	// The quota exceeds the cohort size by 0.5%, which must not count as a larger cohort.
 	outcome.selectedCount = min(outcome.selectedCount, previous.getCohortSize(config))
 	next := previous.applyOutcome(config, outcome)
-	next.lastRound, next.updateTime = p.round.GetNumber(), p.config.Environment.ReadClock()
+	if !outcome.isQuery {
+		next.lastRound, next.updateTime = p.round.GetNumber(), p.config.Environment.ReadClock()
+	}
 	if p.cohortLimits[p.studyID] = next; next.getCohortSize(config) != previous.getCohortSize(config) {
 		p.config.Logger.Info("cohort limit changed", "study_id", p.studyID, "round", next.lastRound, "cohort_size", next.getCohortSize(config),
 			"selected_count", outcome.selectedCount, "accepted_count", outcome.acceptedCount, "unfinished_transfer_count", outcome.unfinishedCount)

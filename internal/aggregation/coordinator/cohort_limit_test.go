@@ -172,3 +172,18 @@ func TestOverloadedProbeKeepsALimitThatYieldsMoreUpdates(t *testing.T) {
 		require.Equal(t, expectedSize, probe.applyOutcome(config, outcome).getCohortSize(config), "acceptedCount %d", acceptedCount)
 	}
 }
+
+func TestQueriesDoNotRenewTheCohortLimit(t *testing.T) {
+	e := newLinkEnvironment(t, 10)
+	e.runRounds(2)
+	e.study.LastRound.Query = new(fedfencev1.Query)
+	for range 3 {
+		e.clockOffset += 11 * time.Second
+		e.driver.startQuota(e.study, e.study.LastRound.Number+1)
+		e.study.LastRound.Number++
+		require.NoError(t, e.driver.finishRound(t.Context(), e.study))
+	}
+	e.study.LastRound.Query = nil
+	cohortSizes, _ := e.runRounds(1)
+	require.Equal(t, []int{linkCohortSize}, cohortSizes)
+}
