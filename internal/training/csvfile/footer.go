@@ -13,8 +13,10 @@ import (
 const (
 	// maxFooterRowCount allows for a sum, mean, median, standard deviation, minimum and maximum.
 	maxFooterRowCount = 6
-	// minConclusiveUnitCount is the least result of measureLargeSum that identifies a row of totals without other evidence.
+	// minConclusiveUnitCount is the least result of measureLargeSums that identifies a row of totals without other evidence.
 	minConclusiveUnitCount = 1000
+	// maxMismatchesPerSum is how many large numbers that are not sums, such as means, a row of totals usually has for each sum.
+	maxMismatchesPerSum = 5
 )
 
 // checkFooter refuses a row of column sums among lastRows, whatever its label. A record can have such a sum too, as the
@@ -31,7 +33,7 @@ func (t *Table) checkFooter(lastRows []Row) error {
 		if len(footer) == 1 && isWord(first.cells[0]) {
 			minAddendCount = 2
 		}
-		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(first, records) {
+		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(footer, records) {
 			index = 0
 		} else if !slices.ContainsFunc(footer, func(row Row) bool { return !isFooterLabel(row.cells[0], records) }) {
 			index = slices.IndexFunc(footer, func(row Row) bool { return countLargeSums(row, records, minAddendCount) > 0 })
@@ -43,21 +45,15 @@ func (t *Table) checkFooter(lastRows []Row) error {
 	return nil
 }
 
-// hasConclusiveSums reports whether row has one sum of records with minConclusiveUnitCount, two
+// hasConclusiveSums reports whether the first row of footer has one sum of records with minConclusiveUnitCount, two
 // with a unit count of minLargeSum, or a large sum in its first cell and in another one.
-func hasConclusiveSums(row Row, records iter.Seq[Row]) bool {
-	hasFirstSum, preciseCount := false, 0
-	for index := range row.cells {
-		unitCount := measureLargeSum(row, index, records, 3)
-		if unitCount >= minLargeSum {
-			preciseCount++
-		}
-		if unitCount >= minConclusiveUnitCount || preciseCount > 1 || hasFirstSum && unitCount > 0 {
-			return true
-		}
-		hasFirstSum = hasFirstSum || index == 0 && unitCount > 0
-	}
-	return false
+// Each large number in each examined row may match by coincidence, so both thresholds grow in proportion beyond maxMismatchesPerSum.
+func hasConclusiveSums(footer []Row, records iter.Seq[Row]) bool {
+	unitCounts := measureLargeSums(footer[0], records, 3)
+	sumCount, preciseCount := countSums(unitCounts, 0), countSums(unitCounts, minLargeSum)
+	mismatchCount := (len(unitCounts) - sumCount) * len(footer)
+	scale := max(1, float64(mismatchCount)/float64(maxMismatchesPerSum*max(1, preciseCount)))
+	return countSums(unitCounts, scale*minConclusiveUnitCount) > 0 || countSums(unitCounts, scale*minLargeSum) > 1 || unitCounts[0] > 0 && sumCount > 1
 }
 
 // isFooterLabel reports whether label differs in kind from the first cell of each of records.

@@ -1,6 +1,9 @@
 package csvfile
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +53,50 @@ func TestRecordWithACoincidentalSumIsRead(t *testing.T) {
 		_, err := readCells(t, "day,age,falls\n"+rows)
 		require.NoError(t, err, rows)
 	}
+}
+
+// formatWideFile returns a file of 4 weekdays. Each of columns has one number for each row.
+func formatWideFile(columns ...[][4]int) string {
+	lines := []string{"day,age,falls", "Mon,45,0", "Tue,45,1", "Wed,45,0", "Thu,45,0"}
+	for columnIndex, column := range slices.Concat(columns...) {
+		lines[0] += fmt.Sprintf(",minute_%d", columnIndex)
+		for rowIndex, value := range column {
+			lines[rowIndex+1] += fmt.Sprintf(",%d", value)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func TestWideRowNeedsSumsInProportionToItsOtherNumbers(t *testing.T) {
+	means, largeSum, smallSum := [][4]int{{410, 420, 430, 420}}, [][4]int{{811, 902, 731, 2444}}, [][4]int{{81, 90, 73, 244}}
+	for name, testCase := range map[string]struct {
+		content   string
+		isRefused bool
+	}{
+		"1 sum, 10 means":     {formatWideFile(largeSum, slices.Repeat(means, 10)), true},
+		"2 sums, 20 means":    {formatWideFile(smallSum, smallSum, slices.Repeat(means, 20)), true},
+		"100 sums, 400 means": {formatWideFile(slices.Repeat(smallSum, 100), slices.Repeat(means, 400)), true},
+		"1 sum, 400 means":    {formatWideFile(largeSum, slices.Repeat(means, 400)), false},
+		"2 sums, 400 means":   {formatWideFile(smallSum, smallSum, slices.Repeat(means, 400)), false},
+	} {
+		_, err := readCells(t, testCase.content)
+		if testCase.isRefused {
+			require.ErrorContains(t, err, "row of totals", name)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
+
+func TestSumsOfAllColumnsTakeOneScan(t *testing.T) {
+	scanCount, rowCount := 0, 0
+	rows := func(yield func(Row) bool) {
+		scanCount++
+		for rowCount < 1000 && yield(Row{cells: slices.Repeat([]string{"100"}, 50)}) {
+			rowCount++
+		}
+	}
+	require.Zero(t, countLargeSums(Row{cells: slices.Repeat([]string{"300"}, 50)}, rows, 3))
+	require.Equal(t, 1, scanCount)
+	require.Equal(t, 3, rowCount, "the scan must end when every column has exceeded its sum")
 }

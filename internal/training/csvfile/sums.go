@@ -11,46 +11,68 @@ import (
 // minLargeSum is the least sum that is unlikely to be a coincidence, as those of counts and indicators are.
 const minLargeSum = 100
 
-// measureLargeSum returns 0 unless the cell of total at index is at least minLargeSum, and the sum of at least minAddendCount
-// numbers other than 0 in that column of rows. The result is the sum in units of the rounded addends' greatest common
-// divisor, such as 3 for 100 + 200. The larger it is, the less likely is a coincidence.
-func measureLargeSum(total Row, index int, rows iter.Seq[Row], minAddendCount int) (unitCount float64) {
-	for _, separator := range decimalSeparators {
-		if sum, _ := cells.ParseNumber(total.cells[index], separator); sum >= minLargeSum {
-			if addendCount, divisor := matchAddends(sum, index, rows, separator); addendCount >= minAddendCount {
-				return sum / max(1, divisor)
+// sumTolerance is the relative rounding error of a sum.
+const sumTolerance = 1e-9
+
+// sumCandidate is a cell that may be the sum of its column, with one of decimalSeparators.
+type sumCandidate struct {
+	sumKey
+
+	sum, remainder float64
+	// addendCount and divisor are the count and the greatest common divisor of the column's rounded numbers other than 0.
+	addendCount int
+	divisor     float64
+}
+
+// subtractRow reports whether the addends now exceed the sum.
+func (c *sumCandidate) subtractRow(row Row) (isExceeded bool) {
+	if c.columnIndex >= len(row.cells) {
+		return false
+	}
+	if value, isNumber := cells.ParseNumber(row.cells[c.columnIndex], c.decimalSeparator); isNumber && value != 0 {
+		c.addendCount, c.remainder = c.addendCount+1, c.remainder-value
+		for other := math.Round(math.Abs(value)); other > 0; {
+			c.divisor, other = other, math.Mod(c.divisor, other)
+		}
+	}
+	return c.remainder < -sumTolerance*c.sum
+}
+
+// measureLargeSums scans rows at most once. Its result has the index of each cell of total that is at least minLargeSum.
+// The value is 0 unless the cell is the sum of at least minAddendCount numbers other than 0 in that column. Then it is the sum in
+// units of the addends' greatest common divisor, such as 3 for 100 + 200. The larger it is, the less likely is a coincidence.
+func measureLargeSums(total Row, rows iter.Seq[Row], minAddendCount int) (unitCounts map[int]float64) {
+	unitCounts = map[int]float64{}
+	var candidates []*sumCandidate
+	for index, cell := range total.cells {
+		for _, separator := range decimalSeparators {
+			if sum, _ := cells.ParseNumber(cell, separator); sum >= minLargeSum {
+				unitCounts[index] = 0
+				candidates = append(candidates, &sumCandidate{sumKey: sumKey{index, separator}, sum: sum, remainder: sum})
 			}
 		}
 	}
-	return 0
-}
-
-// matchAddends returns the count and the greatest common divisor of the numbers other than 0 at index, if they add up to sum.
-func matchAddends(sum float64, index int, rows iter.Seq[Row], separator string) (addendCount int, divisor float64) {
-	remainder, tolerance := sum, 1e-9*sum
 	for row := range rows {
-		if index >= len(row.cells) {
-			continue
-		}
-		if value, isNumber := cells.ParseNumber(row.cells[index], separator); isNumber && value != 0 {
-			addendCount, remainder = addendCount+1, remainder-value
-			for other := math.Round(math.Abs(value)); other > 0; {
-				divisor, other = other, math.Mod(divisor, other)
-			}
-		}
-		if remainder < -tolerance {
-			return 0, 0
+		if candidates = slices.DeleteFunc(candidates, func(candidate *sumCandidate) bool { return candidate.subtractRow(row) }); len(candidates) == 0 {
+			break
 		}
 	}
-	if math.Abs(remainder) <= tolerance {
-		return addendCount, divisor
+	for _, candidate := range candidates {
+		if unitCounts[candidate.columnIndex] == 0 && candidate.addendCount >= minAddendCount && candidate.remainder <= sumTolerance*candidate.sum {
+			unitCounts[candidate.columnIndex] = candidate.sum / max(1, candidate.divisor)
+		}
 	}
-	return 0, 0
+	return unitCounts
 }
 
-func countLargeSums(total Row, rows iter.Seq[Row], minAddendCount int) (count int) {
-	for index := range total.cells {
-		if measureLargeSum(total, index, rows, minAddendCount) > 0 {
+func countLargeSums(total Row, rows iter.Seq[Row], minAddendCount int) int {
+	return countSums(measureLargeSums(total, rows, minAddendCount), 0)
+}
+
+// countSums counts the sums among unitCounts that have at least minUnitCount units.
+func countSums(unitCounts map[int]float64, minUnitCount float64) (count int) {
+	for _, unitCount := range unitCounts {
+		if unitCount > 0 && unitCount >= minUnitCount {
 			count++
 		}
 	}
