@@ -72,6 +72,13 @@ func (c *Config) NewServerTLSConfig() *tls.Config {
 // DialPeer opens a mutual TLS connection to a node of the given role, through
 // Routes. If alpn is not empty, the peer must select one of its protocols. The revocation or expiry of its certificate closes it.
 func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return c.DialPeerUntilDeadline(ctx, role, address, alpn...)
+}
+
+// DialPeerUntilDeadline is DialPeer with the deadline of ctx instead of dialTimeout.
+func (c *Config) DialPeerUntilDeadline(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
 	if role.GetServerName() == "" {
 		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
 	}
@@ -79,8 +86,6 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	if via, ok := c.Routes[address]; ok {
 		destination = via
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	socket, err := (&net.Dialer{Control: netconn.MarkPriority}).DialContext(ctx, "tcp", destination)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)

@@ -121,7 +121,7 @@ func startReplica(config *node.Config, fileSystem vfs.FS, isPromotable func() bo
 		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
 		DetectOtherMajority: func(addresses []string) bool { return detectOtherMajority(config, addresses) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
+			conn, err := config.DialPeerUntilDeadline(ctx, pki.RoleLedger, address, replica.ALPN)
 			if err != nil {
 				return nil, err
 			}

@@ -1,5 +1,7 @@
 package core
 
+import "time"
+
 const (
 	// A follower refuses to vote until its leader has been silent this long.
 	leaderLeaseTicks = 6
@@ -62,7 +64,8 @@ func (c *Core) tickRaft() {
 		}
 		c.tickLeadership()
 		c.storeLedgerTime()
-		c.tickHeartbeats(advancesTimeouts)
+		// No response reaches a new leader within the first round trip.
+		c.tickHeartbeats(advancesTimeouts && c.now-c.leadership.startedAt >= time.Duration(c.getMaxRoundTripTicks())*TickInterval)
 		c.transferForClock()
 		return
 	}

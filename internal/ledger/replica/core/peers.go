@@ -11,8 +11,10 @@ import (
 const (
 	// A link is down if no frame crossed it for linkTimeout.
 	linkTimeout = 250 * time.Millisecond
-	// A probe describes its sender for statusTimeout after the probe that it echoes was sent.
+	// A probe describes its sender for statusTimeout and the base round trip after the probe that it echoes was sent.
 	statusTimeout = 750 * time.Millisecond
+	// maxBaseRoundTrip bounds that allowance, because a first sample may include a pause.
+	maxBaseRoundTrip = 2 * time.Second
 	// A silent replica that is not a member is forgotten after nonMemberTimeout.
 	nonMemberTimeout   = 10 * time.Second
 	probeIntervalTicks = 2
@@ -79,7 +81,7 @@ func (c *Core) getOrAddPeer(name string) *peer {
 
 // getFreshStatus returns the peer's probe if it is provably recent, or nil.
 func (c *Core) getFreshStatus(p *peer) *peerv1.Probe {
-	if p == nil || p.status == nil || c.now-time.Duration(p.status.EchoMonotonicNs) > statusTimeout {
+	if p == nil || p.status == nil || c.now-time.Duration(p.status.EchoMonotonicNs) > statusTimeout+min(p.delay.baseRoundTrip, maxBaseRoundTrip) {
 		return nil
 	}
 	return p.status

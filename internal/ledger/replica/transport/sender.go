@@ -53,10 +53,15 @@ func (t *Transport) SendEnvelope(address string, envelope *peerv1.Envelope) {
 // runSender serves one connection. When that fails the sender is dropped with
 // its queue, whose envelopes are stale by then, and the next SendEnvelope starts another.
 func (t *Transport) runSender(address string, s *sender) {
-	conn, release, err := t.openConnection(address, kindEnvelopes)
+	startTime := time.Now()
+	conn, release, err := t.openConnection(address, kindEnvelopes, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		s.queue = nil
+	})
 	if err == nil {
 		t.setPathMonitor(s, &pathMonitor{descriptor: netconn.FindDescriptor(conn)})
-		err = t.writeEnvelopes(conn, s)
+		err = t.writeEnvelopes(conn, s, time.Since(startTime))
 		t.setPathMonitor(s, nil)
 		release()
 	}
@@ -68,9 +73,10 @@ func (t *Transport) runSender(address string, s *sender) {
 }
 
 // readKeepalives returns once conn has failed, or has been silent for the current timeout.
-func (t *Transport) readKeepalives(conn net.Conn) error {
+// The first keepalive needs a round trip, so dialDuration extends its timeout, by at most keepaliveTimeout.
+func (t *Transport) readKeepalives(conn net.Conn, dialDuration time.Duration) error {
 	buffer := make([]byte, 16)
-	for receiveTime := time.Now(); ; {
+	for receiveTime := time.Now().Add(min(max(dialDuration-keepaliveTimeout, 0), keepaliveTimeout)); ; {
 		if err := conn.SetReadDeadline(time.Now().Add(keepaliveTimeout)); err != nil {
 			return err
 		}
@@ -82,10 +88,10 @@ func (t *Transport) readKeepalives(conn net.Conn) error {
 	}
 }
 
-func (t *Transport) writeEnvelopes(conn net.Conn, s *sender) error {
+func (t *Transport) writeEnvelopes(conn net.Conn, s *sender, dialDuration time.Duration) error {
 	broken := make(chan error, 1)
 	t.goroutines.Go(func() {
-		err := t.readKeepalives(conn)
+		err := t.readKeepalives(conn, dialDuration)
 		abortConnection(conn)
 		broken <- err
 	})

@@ -31,7 +31,6 @@ const (
 	bufferBytes      = 64 << 10
 	maxBatchCount    = 256
 
-	dialTimeout       = time.Second
 	redialInterval    = 50 * time.Millisecond
 	keepaliveInterval = 400 * time.Millisecond
 	keepaliveTimeout  = 1500 * time.Millisecond
@@ -83,10 +82,8 @@ func (t *Transport) Close() {
 }
 
 // openConnection opens a connection of the given kind, which Close also ends. release closes it.
-func (t *Transport) openConnection(address string, kind byte) (conn net.Conn, release func(), err error) {
-	ctx, cancel := context.WithTimeout(t.lifetime, t.scaleTimeout(dialTimeout))
-	defer cancel()
-	if conn, err = t.dial(ctx, address); err != nil {
+func (t *Transport) openConnection(address string, kind byte, onRetry func()) (conn net.Conn, release func(), err error) {
+	if conn, err = t.dialOverlapping(address, onRetry); err != nil {
 		return nil, nil, err
 	}
 	release = t.trackConnection(conn)
@@ -115,7 +112,7 @@ func abortConnection(conn net.Conn) {
 
 // SendSnapshot sends the output of write, and returns nil once the recipient has handled it.
 func (t *Transport) SendSnapshot(address string, write func(io.ReadWriter) error) error {
-	conn, release, err := t.openConnection(address, kindSnapshot)
+	conn, release, err := t.openConnection(address, kindSnapshot, func() {})
 	if err != nil {
 		return err
 	}
