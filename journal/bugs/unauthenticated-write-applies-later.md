@@ -5,7 +5,7 @@
 - **Symptom:** A copy of a rejected write applies if it arrives after the enrollment of its key. So did a revocation or a key authorization that preceded the authorization of its `signer_key`, and such a grant with a second P-256 signature.
 - **Cause:** These rejections were not stored, and the stored hash of a grant included its signature.
 - **Fix:** One rule covers all three writes with a `signer_key`. If the signature is invalid for that key, the rejection is final without a row. Otherwise the ledger stores the hash of the payload and the key, under the related bug's limit.
-  Without a `signer_key`, the ledger stores the hash of the payload, while it has fewer than 5,000 such rows. A forgery for an enrolled key gets another hash. So it cannot block the authentic write, and it needs the same commit as an unknown patient's write.
+  Without a `signer_key`, the ledger stores the hash of the payload, while it has fewer than 5,000 rows of both kinds. A forgery for an enrolled key gets another hash. So it cannot block the authentic write, and it needs the same commit as an unknown patient's write.
   The remainder has no complete fix. The ledger cannot tell an early write from a forgery, and no write signs a time or the position of its enrollment. So bounded storage must eventually forget a rejection or withhold a final answer. Beyond the limit these writes still get `BAD_SIGNATURE`: with `unavailable`, no client with a wrong key would get a final answer again.
 - **Test:** `TestEveryWriteThatPrecededItsKeyAuthorizationStaysRejectedWithAnySignature` and `TestWriteThatPrecededItsEnrollmentStaysRejectedWithAnySignature` failed without their fixes. `test/knownbugs/unauthenticated_write_applies_later.py` shows the open part.
 - **Cost:** One hash per consent write, and one more signature check and a commit per stored rejection. Writes without a `signer_key` can use half of the shared limit.

@@ -2116,7 +2116,8 @@ type Command_AcceptHistoryLoss struct {
 }
 
 type Command_RejectGrant struct {
-	// The hash of a patient's write whose signer_key was not authorized. The command makes that rejection final, and has no record.
+	// The hash of a patient's write that failed authentication, followed by a zero byte if it has no signer_key.
+	// The command makes that rejection final, and has no record.
 	RejectGrant []byte `protobuf:"bytes,63,opt,name=reject_grant,json=rejectGrant,proto3,oneof"`
 }
 

@@ -76,7 +76,7 @@ func (s *server) storeGrantRejections(ctx context.Context, requests []*patientRe
 	if err := s.verifyAfterBarrier(ctx, failed); err != nil {
 		return err
 	}
-	for _, request := range slices.DeleteFunc(unstored, func(request *patientRequest) bool { return request.rejection == nil }) {
+	for _, request := range slices.DeleteFunc(unstored, func(request *patientRequest) bool { return request.rejection == nil || !request.hasSignerKey() }) {
 		request.rejection = unstoredBadSignature
 	}
 	return nil
@@ -93,7 +93,7 @@ func (s *server) commitGrantRejections(ctx context.Context, failed []*patientReq
 	}
 	commands := make([]*fedfencev1.Command, len(unstored))
 	for i, request := range unstored {
-		commands[i] = statemachine.NewGrantRejection(request.getRejectedWrite())
+		commands[i] = statemachine.NewGrantRejection(request.getRejectedWrite(), request.hasSignerKey())
 	}
 	if _, err := s.proposeCommands(ctx, commands...); err != nil {
 		return err

@@ -20,8 +20,20 @@ const (
 
 // NewGrantRejection returns the command that makes the failed authentication of grant final.
 // Its result is a rejection: with reasonQuotaExceeded if the ledger has not stored it, and otherwise with reasonBadSignature.
-func NewGrantRejection(grant *fedfencev1.SignedPayload) *fedfencev1.Command {
-	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: hashSignedGrant(grant)}}
+func NewGrantRejection(grant *fedfencev1.SignedPayload, hasSignerKey bool) *fedfencev1.Command {
+	value := hashSignedGrant(grant)
+	if !hasSignerKey {
+		value = append(value, 0)
+	}
+	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: value}}
+}
+
+// getRejectionLimit gives writes without a signer_key half of the limit, so that they cannot exhaust it for the others.
+func getRejectionLimit(hasSignerKey bool) uint32 {
+	if hasSignerKey {
+		return maxUnauthenticatedGrantCount
+	}
+	return maxUnauthenticatedGrantCount / 2
 }
 
 // hashSignedGrant omits the signature, of which a payload can have many. The server has verified it against SignerKey, if that is set.
@@ -31,13 +43,14 @@ func hashSignedGrant(grant *fedfencev1.SignedPayload) []byte {
 }
 
 func validateRejectedHash(hash []byte) error {
-	if len(hash) != sha256.Size {
-		return fmt.Errorf("reject_grant has %d bytes, expected %d", len(hash), sha256.Size)
+	if len(hash) != sha256.Size && len(hash) != sha256.Size+1 {
+		return fmt.Errorf("reject_grant has %d bytes, expected %d or %d", len(hash), sha256.Size, sha256.Size+1)
 	}
 	return nil
 }
 
-func (t *transaction) storeUnauthenticatedGrant(hash []byte) (*fedfencev1.Rejection, error) {
+func (t *transaction) storeUnauthenticatedGrant(value []byte) (*fedfencev1.Rejection, error) {
+	hash, hasSignerKey := value[:sha256.Size], len(value) == sha256.Size
 	k, countKey := schema.RejectedCallTable.NewKey().AddBytes(hash), getUnauthenticatedCountKey()
 	var storedReason uint8
 	var rowCount uint32
@@ -45,7 +58,7 @@ func (t *transaction) storeUnauthenticatedGrant(hash []byte) (*fedfencev1.Reject
 		return nil, err
 	}
 	if storedReason == 0 {
-		if rowCount >= maxUnauthenticatedGrantCount {
+		if rowCount >= getRejectionLimit(hasSignerKey) {
 			return newRejection(reasonQuotaExceeded, "the ledger has stored %d unauthenticated grants", rowCount), nil
 		}
 		t.store.unauthenticatedHashes.Store(string(hash), true)
@@ -95,15 +108,10 @@ func (l *Ledger) HasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool,
 }
 
 // CanStoreGrantRejection reports whether the server may propose another command of NewGrantRejection.
-// Writes without a signer_key get half of the limit, so that they cannot exhaust it for the others.
 func (l *Ledger) CanStoreGrantRejection(hasSignerKey bool) (bool, error) {
-	maxRowCount := uint32(maxUnauthenticatedGrantCount)
-	if !hasSignerKey {
-		maxRowCount /= 2
-	}
 	return readStore(l, func(s *store) (bool, error) {
 		var rowCount uint32
 		err := (&transaction{rules: rules{store: s}}).readRejectionRow(getUnauthenticatedCountKey(), &rowCount)
-		return rowCount < maxRowCount, err
+		return rowCount < getRejectionLimit(hasSignerKey), err
 	})
 }

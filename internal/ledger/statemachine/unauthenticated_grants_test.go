@@ -1,18 +1,20 @@
 package statemachine
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 func TestOnlyAWriteThatFailedAuthenticationReadsItsRejectionRow(t *testing.T) {
 	s := newScript(t)
 	rejected, accepted := s.newWrite(t, 1, privateStudy, nil, 0), s.newWrite(t, 2, privateStudy, nil, 0)
-	results := s.applyUnmodeled(operation{command: NewGrantRejection(getSignedWrite(rejected.command))}, rejected)
+	results := s.applyUnmodeled(operation{command: NewGrantRejection(getSignedWrite(rejected.command), false)}, rejected)
 	require.Equal(t, reasonBadSignature, results[1].GetRejection().GetReason())
 	s.restartLedger()
 
@@ -22,4 +24,17 @@ func TestOnlyAWriteThatFailedAuthenticationReadsItsRejectionRow(t *testing.T) {
 	results = s.applyUnmodeled(rejected, accepted)
 	require.Equal(t, reasonBadSignature, results[0].GetRejection().GetReason())
 	require.Nil(t, results[1].GetRejection())
+}
+
+func TestWritesWithoutASignerKeyUseOnlyHalfOfTheRejectionLimit(t *testing.T) {
+	s := newScript(t)
+	for _, hasSignerKey := range []bool{false, true} {
+		rejections := make([]operation, maxUnauthenticatedGrantCount/2+1)
+		for i := range rejections {
+			rejections[i].command = NewGrantRejection(&fedfencev1.SignedPayload{Payload: fmt.Append(nil, hasSignerKey, i)}, hasSignerKey)
+		}
+		for index, result := range s.applyUnmodeled(rejections...) {
+			require.Equal(t, []fedfencev1.RejectionReason{reasonBadSignature, reasonQuotaExceeded}[2*index/maxUnauthenticatedGrantCount], result.Rejection.Reason)
+		}
+	}
 }
