@@ -41,11 +41,11 @@ func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.S
 // checking each against the paired key. Participants follow the new list at once. Sessions
 // call it when needed, so call it only when the patient asks, such as by opening the app.
 func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
-	// The list replaces the stored mandates, whose columns an earlier release did not record.
-	l.Patient.recordMandateColumns()
+	// The list replaces the stored mandates, whose columns an earlier call may have failed to record.
+	l.Patient.recordMandateColumns(l.Patient.ListMandates())
 	_, err := l.fetchMandates(ctx, options)
 	storageErr := l.Patient.saveState(jsonfile.LockTimeout)
-	l.Patient.recordMandateColumns()
+	l.Patient.recordMandateColumns(l.Patient.ListMandates())
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +105,8 @@ func (l *LinkedPatient) RevokeMandatesByName(ctx context.Context, nameOrID strin
 
 func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationRequest, options []CallOption) ([]*fedfencev1.Receipt, error) {
 	defer l.Patient.trackRevocationCall()()
+	// The revocation discards stored mandates, and must not wait for the record of their columns.
+	defer l.Patient.recordMandateColumns(l.Patient.ListMandates())
 	request := l.Patient.addRevocation(target)
 	l.Patient.saveBeforeSending()
 	receipts, err := l.sendRevocations(ctx, request, options)

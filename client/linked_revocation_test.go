@@ -64,6 +64,8 @@ func TestUploadIsNotRetriedAfterAnotherProcessRevokes(t *testing.T) {
 func TestParticipantLearnsThatItsMandateEndedElsewhere(t *testing.T) {
 	t.Parallel()
 	p := newTestPhone(t)
+	// The list of mandates is not empty after the revocation.
+	p.joinStudy(2)
 	p.joinStudy(1)
 	_, participant := p.startProcess(trainConstant)
 	participant.AllStudies, participant.Study = false, 1

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -36,7 +38,7 @@ type columnsFile struct {
 
 // recordSignedColumns returns the union of known, the columns of signed, and those that earlier calls stored for the study.
 // ReadField receives no columns, so it may read any of these, also under a later grant.
-func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, known fieldColumns) (fieldColumns, error) {
+func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, known fieldColumns, lockTimeout time.Duration) (fieldColumns, error) {
 	union := fieldColumns{}
 	union.addColumns(known)
 	for _, field := range signed.Fields {
@@ -54,17 +56,22 @@ func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, know
 	if err := jsonfile.ReadValue(path, columnsFormatVersion, &content); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return union, fmt.Errorf("read the signed columns: %w", err)
 	}
-	mergeEntries := func() error {
+	mergeStoredColumns := func() {
 		union.addColumns(content.Studies[idKey])
 		union.addColumns(content.Studies[key])
+	}
+	if mergeStoredColumns(); maps.EqualFunc(union, content.Studies[key], slices.Equal) && (key == idKey || content.Studies[idKey] == nil) {
+		return union, nil
+	}
+	// A full or read-only disk does not stop a study without privacy. The union then lasts as long as the process.
+	_ = jsonfile.UpdateValueWithTimeout(lockTimeout, path, columnsFormatVersion, &content, func() error {
+		if mergeStoredColumns(); content.Studies == nil {
+			content.Studies = map[string]fieldColumns{}
+		}
 		delete(content.Studies, idKey)
 		content.Studies[key] = union
 		return nil
-	}
-	// A full or read-only disk does not stop a study without privacy. The union then lasts as long as the process.
-	if jsonfile.UpdateValue(path, columnsFormatVersion, &content, mergeEntries) != nil {
-		return union, mergeEntries()
-	}
+	})
 	return union, nil
 }
 
@@ -74,19 +81,20 @@ func (p *Patient) recordGrantColumns(request GrantRequest) {
 		return
 	}
 	superseded, _ := p.GetMandate(request.Study)
-	p.recordDocumentColumns(request.Study, superseded.Terms)
-	p.recordDocumentColumns(request.Study, request.Terms.Document)
+	p.recordDocumentColumns(request.Study, superseded.Terms, jsonfile.LockTimeout)
+	p.recordDocumentColumns(request.Study, request.Terms.Document, jsonfile.LockTimeout)
 }
 
 // recordMandateColumns is recordGrantColumns for a linked device, which only receives mandates.
-func (p *Patient) recordMandateColumns() {
-	for _, mandate := range p.ListMandates() {
-		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms)
+// A held lock delays it by at most revocationStorageTimeout.
+func (p *Patient) recordMandateColumns(mandates []Mandate) {
+	for _, mandate := range mandates {
+		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms, revocationStorageTimeout/time.Duration(len(mandates)))
 	}
 }
 
-func (p *Patient) recordDocumentColumns(study uint32, document []byte) {
+func (p *Patient) recordDocumentColumns(study uint32, document []byte, lockTimeout time.Duration) {
 	if terms, err := protocol.ParseTerms(document); err == nil {
-		_, _ = p.recordSignedColumns(study, terms, nil) // An unreadable file stops only a Participant.
+		_, _ = p.recordSignedColumns(study, terms, nil, lockTimeout) // An unreadable file stops only a Participant.
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -31,7 +32,7 @@ func (p *Participant[F]) adoptTerms(mandate Mandate, columns fieldColumns) (mand
 			return mandateTerms{fieldColumns: columns}, fmt.Errorf("read the signed terms: %w", err)
 		}
 		if p.ReadColumns == nil {
-			columns, err = p.Patient.recordSignedColumns(mandate.Grant.Study, signed, columns)
+			columns, err = p.Patient.recordSignedColumns(mandate.Grant.Study, signed, columns, jsonfile.LockTimeout)
 		}
 		if err == nil {
 			err = p.checkEligibility(mandate, signed)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -279,32 +281,65 @@ func TestRemovedColumnOfAnUnusedGrantIsNotRead(t *testing.T) {
 	}
 }
 
+// syncColumns grants a mandate for columns, unless there are none, and fetches the mandates in a new process.
+func (p *testPhone) syncColumns(columns ...string) *client.Participant[string] {
+	if len(columns) > 0 {
+		request, terms := newGrantRequest(p.deviceKey), newPrivateTerms()
+		terms.Fields[0].Columns = columns
+		request.Terms.Document = p.mock.setRoundTerms(p.t, terms)
+		mustSucceed(p.portal.Grant(p.t.Context(), request))
+	}
+	linked, participant := p.startProcess(trainConstant)
+	mustSucceed(linked.SyncMandates(p.t.Context()))
+	participant.AllStudies, participant.Study = false, mockStudy
+	return participant
+}
+
 func TestLinkedDeviceDoesNotReadARemovedColumnOfAnUnusedMandate(t *testing.T) {
 	t.Parallel()
-	for _, isUpgraded := range []bool{false, true} {
+	for _, history := range []string{"revoked", "unrecorded", "unrecorded and revoked"} {
 		p := newTestPhone(t)
-		syncColumns := func(columns ...string) *client.Participant[string] {
-			if len(columns) > 0 {
-				request, terms := newGrantRequest(p.deviceKey), newPrivateTerms()
-				terms.Fields[0].Columns = columns
-				request.Terms.Document = p.mock.setRoundTerms(t, terms)
-				mustSucceed(p.portal.Grant(t.Context(), request))
-			}
-			linked, participant := p.startProcess(trainConstant)
-			mustSucceed(linked.SyncMandates(t.Context()))
-			return participant
-		}
-		syncColumns("lead_1", "lead_2")
-		if isUpgraded {
-			// Release 1f132b5 stored the mandate, but no PATH.columns.
-			require.NoError(t, os.RemoveAll(p.getStatePath()+".columns"))
-		} else {
+		p.syncColumns("lead_1", "lead_2")
+		if history == "revoked" {
 			mustSucceed(p.portal.Revoke(t.Context(), mockStudy))
-			syncColumns()
+			p.syncColumns()
+		} else {
+			require.NoError(t, os.RemoveAll(p.getStatePath()+".columns"))
 		}
-		participant := syncColumns("lead_2")
-		participant.AllStudies, participant.Study = false, mockStudy
-		_, err := participant.Participate(t.Context())
-		require.ErrorContains(t, err, "needs ReadColumns")
+		if history == "unrecorded and revoked" {
+			linked, _ := p.startProcess(nil)
+			require.Len(t, mustSucceed(linked.RevokeMandates(t.Context(), mockStudy)), 1)
+			// The portal needs the position of a revocation for its next grant.
+			mustSucceed(p.portal.Revoke(t.Context(), mockStudy))
+		}
+		_, err := p.syncColumns("lead_2").Participate(t.Context())
+		require.ErrorContains(t, err, "needs ReadColumns", history)
 	}
+}
+
+func TestKnownBugUpgradedLinkedDeviceReadsARemovedColumn(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.syncColumns("lead_1", "lead_2")
+	// A linked device of 1f132b5 stored neither file.
+	require.NoError(t, errors.Join(os.Remove(p.getStatePath()+".columns"), os.Remove(p.getStatePath()+".mandates")))
+	_, err := p.syncColumns("lead_2").Participate(t.Context())
+	require.NoError(t, err, "if the round is now skipped, update upgraded-linked-device-trains-removed-column.md")
+}
+
+func TestRecordedColumnsNeedNoLock(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.syncColumns("lead_1")
+	defer mustSucceed(jsonfile.LockPath(t.Context(), p.getStatePath()+".columns"))()
+	startTime := time.Now()
+	mustSucceed(p.syncColumns().Participate(t.Context()))
+	require.Less(t, time.Since(startTime), jsonfile.LockTimeout)
+}
+
+func TestColumnsFileMayHaveNullStudies(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	require.NoError(t, os.WriteFile(p.getStatePath()+".columns", []byte(`{"format_version": 1, "studies": null}`), 0o600))
+	mustSucceed(p.syncColumns("lead_1").Participate(t.Context()))
 }

@@ -58,19 +58,21 @@ def test_removed_column_of_an_unused_grant_is_not_read(cluster, patient, is_upgr
         run_round(Participant(patient, amended, pytest.fail, pytest.fail))
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(cluster, patient, tmp_path, is_upgraded):
+@pytest.mark.parametrize("history", ["revoked", "unrecorded", "unrecorded and revoked"])
+def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(cluster, patient, tmp_path, history):
     study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
     path, fingerprint = tmp_path / "device.json", compute_fingerprint(patient._identity.patient_key.public_key)
     prepare_device_file(path, pairing_code=f"01{patient.id.hex()}{fingerprint.hex()}")
     linked = LinkedPatient(cluster.build_client(), path)
     patient.grant_consent(study, device_keys=[linked.device_key.public_key])
     linked.sync_mandates()
-    if is_upgraded:
-        path.with_name(f"{path.name}.columns").unlink(missing_ok=True)
-    else:
+    if history == "revoked":
         patient.revoke_consent(study)
         linked.sync_mandates()
+    else:
+        path.with_name(f"{path.name}.columns").unlink(missing_ok=True)
+    if history == "unrecorded and revoked":
+        linked.revoke_mandates(study)
     amended = amend_terms(cluster, study, fields={"x": ["pulse"]})
     patient.grant_consent(amended, device_keys=[linked.device_key.public_key])
     linked.sync_mandates()

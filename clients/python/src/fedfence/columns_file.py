@@ -9,8 +9,6 @@ from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json
 
 FieldColumns = Mapping[str, Collection[str]]
 
-_LOCK_TIMEOUT_SECONDS = 10.0
-
 
 def merge_columns(*parts: FieldColumns) -> FieldColumns:
     union: dict[str, list[str]] = {}
@@ -19,7 +17,9 @@ def merge_columns(*parts: FieldColumns) -> FieldColumns:
     return union
 
 
-def record_columns(path: Path, key: str, id_key: str, columns: FieldColumns) -> FieldColumns:
+def record_columns(
+    path: Path, key: str, id_key: str, columns: FieldColumns, lock_timeout_seconds: float
+) -> FieldColumns:
     """Add `columns` and the entry under `id_key` to the entry under `key`, and return that union."""
 
     def read_entries() -> tuple[dict[str, FieldColumns], FieldColumns]:
@@ -30,7 +30,7 @@ def record_columns(path: Path, key: str, id_key: str, columns: FieldColumns) -> 
     stored, union = read_entries()
     if stored.get(key) != union:
         try:
-            with lock_file(path, _LOCK_TIMEOUT_SECONDS):
+            with lock_file(path, lock_timeout_seconds):
                 stored, union = read_entries()
                 stored.pop(id_key, None)
                 write_json_file(path, {"format_version": FORMAT_VERSION, "studies": stored | {key: union}})

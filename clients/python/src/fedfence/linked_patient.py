@@ -26,6 +26,8 @@ from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
 _LOCK_TIMEOUT_SECONDS = 10.0
+# Bounds how long a held lock of PATH.columns delays the record of all mandates' columns.
+_COLUMNS_TIMEOUT_SECONDS = 1.0
 
 
 def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = None, algorithm: str = "ed25519") -> str:
@@ -99,7 +101,12 @@ class LinkedPatient(Revoker):
         Each mandate ends for all of its devices, and only the patient can grant it again.
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
         """
-        return self._revoke_study(study)
+        # The revocation discards stored mandates, and must not wait for the record of their columns.
+        mandates = self.store.load_state(skips_errors=True).list_mandates()
+        try:
+            return self._revoke_study(study)
+        finally:
+            self._record_mandate_columns(mandates)
 
     def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
@@ -154,22 +161,23 @@ class LinkedPatient(Revoker):
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
-        # The list replaces the stored mandates, whose columns an earlier release did not record.
-        self._record_mandate_columns()
+        # The list replaces the stored mandates, whose columns an earlier call may have failed to record.
+        self._record_mandate_columns(self.store.load_state(skips_errors=True).list_mandates())
         _, error = self._fetch_mandates(**limits)
         self.store.save_or_warn()
         if error:
             raise error
-        self._record_mandate_columns()
+        self._record_mandate_columns(self.store.load_state(skips_errors=True).list_mandates())
         return self.list_mandates()
 
-    def _record_mandate_columns(self) -> None:
+    def _record_mandate_columns(self, mandates: list[Mandate]) -> None:
         """Store the columns of each mandate, which no participant may ever adopt."""
         # An unreadable file stops only a participant.
         with suppress(InvalidDataError, OSError):
-            for mandate in self.store.load_state(skips_errors=True).list_mandates():
-                if mandate.terms:
-                    self.spending_file.record_signed_columns(mandate.grant.study_id, mandate.terms.columns)
+            for mandate in mandates:
+                if terms := mandate.terms:
+                    timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(mandates)
+                    self.spending_file.record_signed_columns(mandate.grant.study_id, terms.columns, timeout_seconds)
 
     def _fetch_mandates(self, **limits: float) -> tuple[ConsentState, InvalidDataError | None]:
         """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""

@@ -117,9 +117,12 @@ class SpendingFile:
             return get_integer(listed, "spent")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
 
-    def record_signed_columns(self, study_id: int, columns: FieldColumns) -> FieldColumns:
+    def record_signed_columns(
+        self, study_id: int, columns: FieldColumns, lock_timeout_seconds: float = _LOCK_TIMEOUT_SECONDS
+    ) -> FieldColumns:
         """Return the union of `columns` and those that earlier calls stored for the study."""
-        return record_columns(self._path.with_suffix(".columns"), *self._build_keys(study_id), columns)
+        path = self._path.with_suffix(".columns")
+        return record_columns(path, *self._build_keys(study_id), columns, lock_timeout_seconds)
 
     def _build_keys(self, study_id: int) -> tuple[str, str]:
         """The key has the study's name, because a restore reuses IDs. A count under the ID moves to the name."""
