@@ -1,6 +1,10 @@
+import collections
 import enum
 import json
+from datetime import date
+from decimal import Decimal
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -123,3 +127,33 @@ def test_wrapped_numbers_and_missing_values_keep_their_meaning():
 def test_cell_without_one_value_is_an_error_and_not_eligible(cell):
     with pytest.raises(InvalidDataError, match="a cell"):
         meets_criterion(cell, "!=", "yes")
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        enum.Flag("Answer", ["yes"]).yes,
+        memoryview(b"yes"),
+        collections.deque(["yes"]),
+        np.rec.fromrecords([("yes",)])[0],
+        np.rec.fromrecords([("yes",)]),
+        SimpleNamespace(value="yes"),
+    ],
+)
+def test_cell_that_is_no_scalar_is_an_error_and_not_eligible(cell):
+    with pytest.raises(InvalidDataError, match="a cell"):
+        meets_criterion(cell, "!=", "yes")
+
+
+def test_element_of_an_object_array_is_unwrapped():
+    array = np.empty(1, object)
+    array[0] = ["yes"]
+    assert not meets_criterion(array, "!=", "yes")
+
+
+@pytest.mark.parametrize(
+    ("cell", "value"),
+    [(date(2027, 1, 2), "2027-01-02"), (np.datetime64("2027-01-02"), "2027-01-02"), (Decimal(2), "2"), (np.True_, "1")],
+)
+def test_scalar_is_compared_by_its_text(cell, value):
+    assert meets_criterion(cell, "=", value)

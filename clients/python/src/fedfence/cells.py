@@ -8,8 +8,8 @@ import numbers
 import operator
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence, Set
-from enum import Enum
+from collections.abc import Sequence, Sized
+from enum import Enum, Flag
 from typing import Any
 
 import numpy as np
@@ -30,27 +30,37 @@ _ORDERINGS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": opera
 
 
 def unwrap_cell(cell: Any) -> Any:
-    """Return the value in an array, a tensor, a sequence, an Enum member or bytes, and any other cell unchanged."""
+    """Return the value in an array, a tensor, a sequence, an Enum member or bytes, and a scalar unchanged."""
     if isinstance(cell, list | tuple):
         if len(cell) != 1:
             raise InvalidDataError(f"a cell has {len(cell)} elements, expected one value")
         return unwrap_cell(cell[0])
-    if isinstance(cell, Set | Mapping):
-        raise InvalidDataError(f"a cell is a {type(cell).__name__}, expected one value")
     if hasattr(cell, "__array__") and not isinstance(cell, np.generic):
         if (array := np.asarray(cell)).size != 1:
             raise InvalidDataError(f"a cell has the shape {array.shape}, expected one value")
-        cell = None if np.ma.is_masked(cell) else array.flat[0]
+        return None if np.ma.is_masked(cell) else unwrap_cell(array.flat[0])
     if isinstance(cell, Enum):
         return _unwrap_member(cell)
-    try:
-        return cell.decode() if isinstance(cell, bytes | bytearray) else cell
-    except UnicodeDecodeError:
-        raise InvalidDataError("a cell has bytes that are not UTF-8: decode the column") from None
+    if isinstance(cell, bytes | bytearray):
+        try:
+            return cell.decode()
+        except UnicodeDecodeError:
+            raise InvalidDataError("a cell has bytes that are not UTF-8: decode the column") from None
+    if not _is_scalar(cell):
+        raise InvalidDataError(f"a cell is a {type(cell).__name__}, expected one value")
+    return cell
+
+
+def _is_scalar(cell: Any) -> bool:
+    """Return whether str(cell) is the value. Unless its class defines `__str__`, as date does, that is only a repr."""
+    if isinstance(cell, str | numbers.Number):
+        return True
+    format_cell: object = type(cell).__str__
+    return not isinstance(cell, Sized) and (format_cell is not object.__str__ or is_missing(cell))
 
 
 def _unwrap_member(member: Enum) -> Any:
-    if type(member).__str__ is not Enum.__str__:
+    if type(member).__str__ not in (Enum.__str__, Flag.__str__):
         return member
     if isinstance(member, numbers.Real) or isinstance(member.value, str):
         return member.value
