@@ -69,4 +69,8 @@ def lock_file(path: Path, timeout_seconds: float) -> Iterator[None]:
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"another process held {path}.lock for {timeout_seconds} s") from None
                 time.sleep(_LOCK_RETRY_SECONDS)
-        yield
+        try:
+            yield
+        finally:
+            # Closing does not release the lock while a forked process has a copy of the descriptor.
+            fcntl.flock(lock, fcntl.LOCK_UN)

@@ -2,7 +2,8 @@
 
 import json
 import logging
-import subprocess
+import os
+import signal
 import sys
 import tempfile
 import time
@@ -21,6 +22,8 @@ from fedfence.session import Selection
 # The process imports the library only this long before the deadline, so it costs little if training ends earlier.
 _STARTUP_SECONDS = 10
 _PROGRAM = """
+import os
+os.chdir("/")
 import json, sys, time
 job = json.loads(sys.stdin.buffer.readline())
 time.sleep(max(0, job["start_time"] - time.monotonic()))
@@ -43,7 +46,7 @@ class Watchdog:
     ) -> None:
         """Send the signed `upload` shortly after the training deadline, unless stop_process comes first."""
         self.upload = upload
-        self._process: subprocess.Popen[bytes] | None = None
+        self._pid: int | None = None
         training_deadline, deadline = selection.compute_training_deadline(), selection.compute_upload_deadline()
         job = {
             "module_paths": [str(Path(path).resolve()) for path in sys.path],
@@ -65,22 +68,34 @@ class Watchdog:
             with tempfile.TemporaryFile() as file:
                 file.writelines([json.dumps(job).encode(), b"\n", upload])
                 file.seek(0)
-                self._process = subprocess.Popen(
-                    [sys.executable, "-c", _PROGRAM],
-                    cwd="/",
-                    stdin=file,
-                    stdout=subprocess.DEVNULL,
-                    stderr=subprocess.DEVNULL,
-                )
+                self._pid = _spawn_process(file.fileno())
         except OSError as error:
             _logger.warning("no zeros will be uploaded if fit holds the GIL past the deadline: %s", error)
 
     def stop_process(self) -> bool:
         """Return whether an aggregator has accepted the zeros."""
-        if self._process is None:
+        pid, self._pid = self._pid, None
+        if pid is None:
             return False
-        self._process.kill()
-        return self._process.wait() == 0
+        try:
+            ended_pid, status = os.waitpid(pid, os.WNOHANG)
+            if not ended_pid:
+                os.kill(pid, signal.SIGKILL)
+                _, status = os.waitpid(pid, 0)
+        except (ChildProcessError, ProcessLookupError):
+            # The app reaps its children or ignores SIGCHLD, so the exit status is unknown.
+            return False
+        return status == 0
+
+
+def _spawn_process(input_descriptor: int) -> int:
+    """Return the pid. `subprocess.Popen` would block on a pipe as long as a process forked by another thread has it."""
+    file_actions = [
+        (os.POSIX_SPAWN_DUP2, input_descriptor, 0),
+        (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
+        (os.POSIX_SPAWN_DUP2, 1, 2),
+    ]
+    return os.posix_spawnp(sys.executable, [sys.executable, "-c", _PROGRAM], os.environ, file_actions=file_actions)
 
 
 def upload_zeros(job: JsonObject, upload: bytes) -> int:
