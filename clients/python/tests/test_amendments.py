@@ -73,6 +73,8 @@ def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(clust
         path.with_name(f"{path.name}.columns").unlink(missing_ok=True)
     if history == "unrecorded and revoked":
         linked.revoke_mandates(study)
+        # The signer needs the position of a revocation for its next grant.
+        patient.revoke_consent(study)
     amended = amend_terms(cluster, study, fields={"x": ["pulse"]})
     patient.grant_consent(amended, device_keys=[linked.device_key.public_key])
     linked.sync_mandates()
