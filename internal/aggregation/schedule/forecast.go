@@ -6,6 +6,8 @@ const (
 	minAttendance = 0.05
 	// After a round with highAttendance, a device counts as absent only after minAbsenceMs, however short the round.
 	highAttendance, minAbsenceMs = 0.95, 250
+	// The estimate exceeds fullAttendance only if no device has missed an appointment for about five rounds.
+	fullAttendance = 1 - 1e-6
 	// priorCount is the least number of devices as which an earlier estimate counts.
 	priorCount = 2
 	// returnDiscount lowers the forecast of overdue devices, because too high a forecast leaves a round short.

@@ -30,20 +30,29 @@ func TestKnownBugShortCohortsAfterGracefulRestarts(t *testing.T) {
 	assert.Less(t, slices.Min(selectedCounts), 99, "cohorts of 100 now fill: update short-cohorts-after-graceful-restarts.md")
 }
 
-// This is an expected failure: it passes while journal/bugs/polling-gains-turns-in-large-cohorts.md is open.
-func TestKnownBugPollingLeadInALargeCohortUnderRepeatedOutages(t *testing.T) {
-	s := scenario{patientCount: 100, cohortSize: 90, pollerCount: 4, roundCount: 100, durationMs: 2000, availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
-	var greatestLead float64
+// measurePollingLead returns the greatest lead of a polling device over the honest mean, among 100 patients and in 7 seeds.
+func measurePollingLead(cohortSize int, availability float64, hasOutages bool) (greatestLead float64) {
+	s := scenario{patientCount: 100, cohortSize: cohortSize, pollerCount: 4, roundCount: 100, durationMs: 2000, availability: availability, maxLagMs: 20, maxOpenDelayMs: 30}
 	s.onOpen = func(e *exchange, round int) {
 		for _, d := range e.devices[:s.pollerCount] {
 			greatestLead = max(greatestLead, float64(d.selectedCount)-getMeanShare(e.devices[s.pollerCount:]))
 		}
-		if round == 5 {
+		if hasOutages && round == 5 {
 			e.repeatOutages(2)
 		}
 	}
 	for seed := range uint64(7) {
 		runScenario(s, seed)
 	}
-	assert.Greater(t, greatestLead, 2.0, "the bound now holds: update polling-gains-turns-in-large-cohorts.md")
+	return greatestLead
+}
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-in-large-cohorts.md is open.
+func TestKnownBugPollingLeadInALargeCohortUnderRepeatedOutages(t *testing.T) {
+	assert.Greater(t, measurePollingLead(90, 1, true), 2.0, "the bound now holds: update polling-gains-turns-in-large-cohorts.md")
+}
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-in-large-cohorts.md is open.
+func TestKnownBugPollingLeadInALargeCohortWithAFewDevicesOffline(t *testing.T) {
+	assert.Greater(t, measurePollingLead(95, 0.99, false), 2.0, "the bound now holds: update polling-gains-turns-in-large-cohorts.md")
 }

@@ -311,3 +311,14 @@ func TestCohortOfMostPatientsNearlyFillsAfterBriefOutages(t *testing.T) {
 		}
 	}
 }
+
+func TestCohortOfMostPatientsFillsWithAFewDevicesOffline(t *testing.T) {
+	for _, size := range [][2]int{{25, 22}, {25, 23}, {60, 53}} {
+		for _, availability := range []float64{0.975, 0.99} {
+			for seed := range uint64(10) {
+				s := scenario{patientCount: size[0], cohortSize: size[1], roundCount: 40, durationMs: 4000, availability: availability, maxLagMs: 20, maxOpenDelayMs: 30}
+				requireFullCohorts(t, runScenario(s, seed), 2)
+			}
+		}
+	}
+}

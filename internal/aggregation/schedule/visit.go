@@ -80,7 +80,7 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 		return true
 	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.awaitsReturns(lead):
 		return false // The patients who are behind are about to return.
-	case lead > maxLead && !isDue && f.attendance > highAttendance && s.fillsWithoutLead(lead):
+	case lead > maxLead && !isDue && f.attendance > fullAttendance && s.fillsWithoutLead(lead):
 		return false // A polling device is the first to see each vacancy, which standby can fill.
 	case lead > maxLead && s.needsLead(lead):
 		return isDue || f.isShort()
@@ -102,12 +102,13 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 }
 
 // fillsWithoutLead reports whether the always-on devices with a lower lead suffice for the latest round. lead must exceed maxLead.
+// A refused standby device does not return in that round, so this requires fullAttendance and a spare device for the first absence.
 func (s *Schedule) fillsWithoutLead(lead float64) bool {
 	c, aheadCount := &s.counts, s.census.aheadCount
 	if lead > 1 {
 		aheadCount = s.census.farAheadCount
 	}
-	return s.history.attendance > highAttendance && c.covered-c.newMandateCount-max(c.overdue[0], c.windowed)-aheadCount >= s.plan.CohortSize
+	return s.history.attendance > fullAttendance && c.covered-c.newMandateCount-max(c.overdue[0], c.windowed)-aheadCount > s.plan.CohortSize
 }
 
 // awaitsReturns reports whether a patient with lead must wait for the devices that an outage has kept away.
