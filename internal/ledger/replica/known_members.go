@@ -77,6 +77,7 @@ func (r *Replica) storeKnownMembers(isPeriodic bool) {
 	state := r.ledger.GetState()
 	names, addresses, hasChanged := known.listVoters(state.Membership.GetMembers())
 	if !hasChanged && known.isWritten {
+		r.clearOwnIncarnation(state.Membership.GetMembers())
 		return
 	}
 	if known.isDamaged {
@@ -92,4 +93,23 @@ func (r *Replica) storeKnownMembers(isPeriodic bool) {
 	known.voterNames.Store(&names)
 	known.memberCount.Store(int64(len(state.Membership.GetMembers())))
 	known.isDamaged, known.isWritten, known.hasWriteFailed = known.isDamaged && err != nil, err == nil, err != nil
+}
+
+// clearOwnIncarnation removes the incarnation that `member add` stored in the serving directory without changing the membership.
+// After a downgrade, an earlier release would replace that incarnation without a record, and the directory would seem superseded.
+func (r *Replica) clearOwnIncarnation(members []*v1.Member) {
+	isOwn := func(known *node.KnownMembers) bool {
+		return known.Incarnation != 0 && slices.ContainsFunc(members, func(member *v1.Member) bool {
+			return member.GetName() == r.config.Name && member.GetIncarnation() == known.Incarnation
+		})
+	}
+	if known, err := node.LoadKnownMembers(r.config.KnownMembersPath, r.config.Cluster); err != nil || !isOwn(&known) {
+		return
+	}
+	// The next period repeats a failed update.
+	_ = node.UpdateKnownMembers(r.config.KnownMembersPath, r.config.Cluster, func(stored *node.KnownMembers) {
+		if isOwn(stored) {
+			stored.Incarnation, stored.IsLowerBound = 0, false
+		}
+	})
 }

@@ -228,3 +228,21 @@ func TestCopyOfSingleVoterPromotesOnlyLearnersThatItAdmitted(t *testing.T) {
 	c.waitUntilHealthy()
 	c.checkHistory(c.servers...)
 }
+
+func TestServingReplicaClearsOnlyItsOwnStoredIncarnation(t *testing.T) {
+	c := newTestCluster(t, 3, nil)
+	for index, s := range c.servers[:2] {
+		c.waitUntilVotersAreStored(s)
+		require.NoError(t, node.UpdateKnownMembers(s.config.KnownMembersPath, s.config.Cluster, func(known *node.KnownMembers) {
+			known.Incarnation, known.AddedNames = s.GetStatus().Member.GetIncarnation()+uint64(index), []string{"ledger-9"}
+		}))
+	}
+	loadKnownMembers := func(s *testServer) node.KnownMembers {
+		known, err := node.LoadKnownMembers(s.config.KnownMembersPath, s.config.Cluster)
+		require.NoError(t, err)
+		return known
+	}
+	require.Eventually(t, func() bool { return loadKnownMembers(c.servers[0]).Incarnation == 0 }, testTimeout, 5*time.Millisecond)
+	require.Equal(t, []string{"ledger-9"}, loadKnownMembers(c.servers[0]).AddedNames)
+	require.NotZero(t, loadKnownMembers(c.servers[1]).Incarnation)
+}

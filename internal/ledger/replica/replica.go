@@ -203,12 +203,16 @@ func (r *Replica) Close() error {
 }
 
 func (r *Replica) releaseResources() error {
+	wasServing := r.IsServing()
 	// Under the mutex, so that no step starts a worker afterwards.
 	r.mutex.Lock()
 	r.stop(ErrClosed)
 	r.mutex.Unlock()
 	r.transport.Close()
 	r.workers.Wait()
+	if wasServing && r.config.KnownMembersPath != "" {
+		r.clearOwnIncarnation(r.ListMembers())
+	}
 	return r.storage.Close()
 }
 
