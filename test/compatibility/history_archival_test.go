@@ -1,9 +1,13 @@
 package compatibility
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -59,4 +64,59 @@ func TestLostModelKeepsOnlyItsOwnBlockOutOfSegments(t *testing.T) {
 	waitForFileCount(0)
 	f.waitForOutput(true, "", "status")
 	require.EqualValues(t, 0, f.runCommand("backup", "repaired-backup")["lost_model_count"])
+}
+
+// findVersionSegment returns the path of the only segment of versions of the restored ledger-0.
+func (f *fixture) findVersionSegment() string {
+	// The key of a segment's first entry follows its format line, and has the table in its fourth byte.
+	paths := slices.DeleteFunc(f.listPaths("restored/nodes/ledger-0/data/state/segments/"+strings.Repeat("?", 64)), func(path string) bool {
+		_, index, _ := bytes.Cut(f.readFile(path), []byte("\n"))
+		return !bytes.HasPrefix(index, []byte{0, 0, 0, byte(schema.VersionTable)})
+	})
+	require.Len(f.t, paths, 1)
+	return paths[0]
+}
+
+func TestWipedReplicaFetchesTheModelsOfALostSegmentOfVersions(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	options := f.restoreCluster(3) // A restore writes each model to its own file.
+	countModelFiles := func(directory, name string) int {
+		return len(f.listPaths(directory + "/nodes/" + name + "/data/models/studies/*/*/*/*"))
+	}
+	expectedCount, segmentPath := countModelFiles("restored", "ledger-0"), f.findVersionSegment()
+	for _, path := range f.listPaths("restored/nodes/*/data/state/segments/" + filepath.Base(segmentPath)) {
+		require.NoError(t, os.Remove(path))
+	}
+	cluster := clustertest.StartCluster(t, options)
+	f.waitForOutput(false, "0 models and 1 segments are lost", "status")
+	f.runCommand("backup", "accept-loss", "--yes")
+	f.waitForOutput(true, "", "status")
+	require.NoError(t, cluster.KillNode("ledger-1"))
+	require.NoError(t, cluster.WipeNode("ledger-1"))
+	require.NoError(t, cluster.RestartNode("ledger-1"))
+	f.waitForOutput(true, "", "status")
+	// No model of the lost segment's versions moves to a segment, and the later ones are too recent.
+	require.Equal(t, expectedCount, countModelFiles("restored", "ledger-1"))
+	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
+}
+
+func TestRestoreKeepsTheModelsOfALostSegmentOfVersions(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	options := f.restoreCluster(1)
+	const modelPattern = "/nodes/ledger-0/data/models/studies/*/*/*/700-*"
+	expected := f.readFile(f.listPaths("restored" + modelPattern)[0])
+	// The rows of versions 1 to 1024 and the records of the first block have this hash. Without those records, the backup needs a snapshot.
+	hash := sha256.Sum256(f.readFile(f.getPath("models/long-1.safetensors")))
+	for _, path := range f.listPaths("restored/nodes/ledger-0/data/state/segments/" + strings.Repeat("?", 64)) {
+		if bytes.Contains(f.readFile(path), hash[:]) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	cluster := clustertest.StartCluster(t, options)
+	require.Positive(t, f.runCommand("backup", "new-backup")["lost_segment_count"])
+	require.NoError(t, cluster.StopNodes())
+	f.restoreAgain()
+	paths := f.listPaths(f.clusterDirectory + modelPattern)
+	require.Len(t, paths, 1)
+	require.Equal(t, expected, f.readFile(paths[0]))
 }

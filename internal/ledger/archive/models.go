@@ -78,8 +78,8 @@ func (d *Database) InheritModelSegments(previous *Database, studyID uint32) erro
 	return nil
 }
 
-// ReadVersionRecord returns the record that created a version of an archived block. It needs no segment of versions.
-func (d *Database) ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error) {
+// ReadVersionRecords returns the records that created the versions of the archived block that has version. It needs no segment of versions.
+func (d *Database) ReadVersionRecords(studyID uint32, version uint64) ([]*fedfencev1.Record, error) {
 	reference, err := series{manifestSegment, studyID}.readReference(d, getBlock(version))
 	if err != nil {
 		return nil, err
@@ -89,5 +89,11 @@ func (d *Database) ReadVersionRecord(studyID uint32, version uint64) (*fedfencev
 		return nil, err
 	}
 	// The records are in position order, before the tiles.
-	return schema.RecordRow(segment.SplitValues(data)[(version-1)%auditindex.BlockSize]).ParseRecord()
+	records := make([]*fedfencev1.Record, auditindex.BlockSize)
+	for index, value := range segment.SplitValues(data)[:len(records)] {
+		if records[index], err = schema.RecordRow(value).ParseRecord(); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
 }

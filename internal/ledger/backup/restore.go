@@ -91,19 +91,22 @@ func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err
 	if r.appliedIndex, err = state.FlushEntries(ctx); err != nil {
 		return err
 	}
-	return r.restoreModels(ctx, config, state, r.startStage("models", len(models)))
+	return r.restoreModels(ctx, config, state, models)
 }
 
 // restoreModels has a model store repair itself, with the backup as its only peer.
-func (r *restorer) restoreModels(ctx context.Context, config *node.Config, state *statemachine.Ledger, advance func(int)) error {
+func (r *restorer) restoreModels(ctx context.Context, config *node.Config, state *statemachine.Ledger, models []modelReference) error {
+	advance, modelsByVersion := r.startStage("models", len(models)), make(map[versionKey]modelReference, len(models))
+	for _, model := range models {
+		modelsByVersion[versionKey{model.studyID, model.version}] = model
+	}
 	fetchModel := func(ctx context.Context, studyID uint32, number uint64) ([]byte, error) {
 		defer advance(1)
-		versions, err := state.ListVersions(studyID, number, 1)
-		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return nil, err
 		}
-		model := modelReference{studyID: studyID, version: number, hash: protocol.Hash(versions[0].GetModelHash())}
-		if r.isLost(model) {
+		model, isListed := modelsByVersion[versionKey{studyID, number}]
+		if !isListed || r.isLost(model) {
 			return nil, modelstore.ErrMissing
 		}
 		return readModel(r.directory, model)

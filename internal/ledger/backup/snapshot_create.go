@@ -14,6 +14,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -149,20 +150,30 @@ func listSnapshotModels(directory string, state *statemachine.Ledger) (models []
 			})
 		}
 	}
-	for position := uint64(1); err == nil && len(lacksRow) > 0 && position <= state.GetState().Position; position++ {
-		err = readUnlessLost(directory, state, func() error {
-			records, err := state.ListRecords(position-1, position, bufferBytes)
-			if err != nil {
-				return err
-			}
-			for _, model := range appendModelReference(nil, records[0]) {
-				if key := (versionKey{model.studyID, model.version}); lacksRow[key] {
-					models = append(models, indexedModel{model.studyID, model.version, model.hash[:], model.publishTimeMs})
-					delete(lacksRow, key)
+	addRecordedModels := func(readRecords func() ([]*fedfencev1.Record, error)) error {
+		return readUnlessLost(directory, state, func() error {
+			records, err := readRecords()
+			for _, record := range records {
+				for _, model := range appendModelReference(nil, record) {
+					if key := (versionKey{model.studyID, model.version}); lacksRow[key] {
+						models = append(models, indexedModel{model.studyID, model.version, model.hash[:], model.publishTimeMs})
+						delete(lacksRow, key)
+					}
 				}
 			}
-			return nil
+			return err
 		})
+	}
+	// A segment of manifests has the records of its versions, also if the segment of their positions is lost.
+	for _, study := range state.ListStudies() {
+		for last := uint64(auditindex.BlockSize); err == nil && last <= study.GetHeadVersion(); last += auditindex.BlockSize {
+			if lacksRow[versionKey{study.GetId(), last}] {
+				err = addRecordedModels(func() ([]*fedfencev1.Record, error) { return state.ReadVersionRecords(study.GetId(), last) })
+			}
+		}
+	}
+	for position := uint64(1); err == nil && len(lacksRow) > 0 && position <= state.GetState().Position; position++ {
+		err = addRecordedModels(func() ([]*fedfencev1.Record, error) { return state.ListRecords(position-1, position, bufferBytes) })
 	}
 	return models, err
 }

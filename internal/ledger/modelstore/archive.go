@@ -27,7 +27,7 @@ type Archive interface {
 	FindUnarchivedVersion(studyID uint32, version uint64) uint64
 	ArchiveModels(studyID uint32, firstVersion uint64, models *[auditindex.BlockSize][]byte, publishTimeMs int64) error
 	ReadArchivedModel(studyID uint32, version uint64) ([]byte, error)
-	ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error)
+	ReadVersionRecords(studyID uint32, version uint64) ([]*fedfencev1.Record, error)
 	FlushEntries(ctx context.Context) (uint64, error)
 }
 
@@ -54,8 +54,7 @@ func (s *Store) findFilePage(studyID uint32, first, end uint64) (page versionPag
 		if page.count > 0 && s.skipArchived(studyID, next) > next {
 			break
 		}
-		nextBlockStart := (next+auditindex.BlockSize-1)/auditindex.BlockSize*auditindex.BlockSize + 1
-		page.count = min(min(nextBlockStart, end)-page.first, repairPageSize)
+		page.count = min(min(getNextBlockStart(next), end)-page.first, repairPageSize)
 	}
 	return page
 }

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
 // roundsPerDirectory bounds both the rounds in a directory and the
@@ -93,22 +94,46 @@ func (s *Store) locateModel(study *fedfencev1.Study, version *fedfencev1.Version
 }
 
 // getReadableModel is getCommittedModel that uses the version's record if its row is in a lost segment.
-// That record may be only in the object store, so maintenance skips such a version.
 func (s *Store) getReadableModel(studyID uint32, number uint64) (committedModel, error) {
 	model, err := s.getCommittedModel(studyID, number)
 	if !s.isLostSegmentError(err) || s.config.Archive == nil {
 		return model, err
 	}
-	record, err := s.config.Archive.ReadVersionRecord(studyID, number)
+	models, err := s.listRecordedModels(s.findStudy(studyID), number, 1)
 	if err != nil {
 		return model, err
 	}
-	publish := record.GetCommand().GetPublish()
-	version := &fedfencev1.Version{StudyId: studyID, Number: number, Round: publish.GetRound(), ModelHash: publish.GetModelHash(), PublishTimeMs: record.GetTimeMs()}
-	if rollback := record.GetCommand().GetRollback(); rollback != nil {
-		version.SourceVersion, version.ModelHash = &rollback.SourceVersion, rollback.GetModelHash()
+	return models[0], nil
+}
+
+// getUploadableModel is getReadableModel that keeps the error of the lost row if the version's record has no local copy.
+func (s *Store) getUploadableModel(studyID uint32, number uint64) (committedModel, error) {
+	model, err := s.getCommittedModel(studyID, number)
+	if s.isLostSegmentError(err) {
+		if recorded, recordErr := s.getReadableModel(studyID, number); recordErr == nil {
+			return recorded, nil
+		}
 	}
-	return s.locateModel(s.findStudy(studyID), version), nil
+	return model, err
+}
+
+// listRecordedModels returns the models of count versions of one archived block, from their records instead of their rows.
+func (s *Store) listRecordedModels(study *fedfencev1.Study, firstNumber uint64, count int) (models []committedModel, _ error) {
+	records, err := s.config.Archive.ReadVersionRecords(study.GetId(), firstNumber)
+	if err != nil {
+		return nil, err
+	}
+	for offset, record := range records[(firstNumber-1)%auditindex.BlockSize:][:count] {
+		publish := record.GetCommand().GetPublish()
+		version := &fedfencev1.Version{
+			StudyId: study.GetId(), Number: firstNumber + uint64(offset), Round: publish.GetRound(), ModelHash: publish.GetModelHash(), PublishTimeMs: record.GetTimeMs(),
+		}
+		if rollback := record.GetCommand().GetRollback(); rollback != nil {
+			version.SourceVersion, version.ModelHash = &rollback.SourceVersion, rollback.GetModelHash()
+		}
+		models = append(models, s.locateModel(study, version))
+	}
+	return models, nil
 }
 
 func (s *Store) isLostSegmentError(err error) bool {
@@ -116,18 +141,32 @@ func (s *Store) isLostSegmentError(err error) bool {
 	return isMissing && s.config.IsSegmentLost != nil && s.config.IsSegmentLost(missing.Reference)
 }
 
-// listKnownModels is listCommittedModels without the versions of a lost segment. Their hashes are unknown, so no repair can fetch them.
+// listKnownModels is listCommittedModels that uses the records of versions whose rows are in a lost segment.
+// It omits the versions whose records are lost too. Their hashes are unknown, so no repair can fetch them.
 func (s *Store) listKnownModels(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
 	models, err := s.listCommittedModels(study, firstNumber, limit)
 	if !s.isLostSegmentError(err) {
 		return models, err
 	}
-	if limit == 1 {
+	firstCount := int(getNextBlockStart(firstNumber) - firstNumber)
+	if limit <= firstCount && s.config.Archive != nil {
+		// The rows of a block are in one segment, and so are its records.
+		if models, err = s.listRecordedModels(study, firstNumber, limit); !s.isLostSegmentError(err) {
+			return models, err
+		}
+		return nil, nil
+	} else if limit == 1 {
 		return nil, nil
 	}
-	first, firstErr := s.listKnownModels(study, firstNumber, limit/2)
-	second, secondErr := s.listKnownModels(study, firstNumber+uint64(limit/2), limit-limit/2)
+	firstCount = min(firstCount, limit-1)
+	first, firstErr := s.listKnownModels(study, firstNumber, firstCount)
+	second, secondErr := s.listKnownModels(study, firstNumber+uint64(firstCount), limit-firstCount)
 	return append(first, second...), cmp.Or(firstErr, secondErr)
+}
+
+// getNextBlockStart returns the first version of the block after that of number. Version 0 precedes the first block.
+func getNextBlockStart(number uint64) uint64 {
+	return (number+auditindex.BlockSize-1)/auditindex.BlockSize*auditindex.BlockSize + 1
 }
 
 func (s *Store) getCommittedModel(studyID uint32, number uint64) (committedModel, error) {

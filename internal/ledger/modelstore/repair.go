@@ -196,7 +196,7 @@ func (s *Store) RepairLastVersions(ctx context.Context, firstVersions map[uint32
 		study := s.findStudy(studyID)
 		first = max(first, s.getProgress(studyID).NextVersion, 1)
 		for _, page := range slices.Backward(s.listFilePages(studyID, first, study.GetHeadVersion()+1)) {
-			models, err := s.listCommittedModels(study, page.first, int(page.count))
+			models, err := s.listKnownModels(study, page.first, int(page.count))
 			slices.Reverse(models)
 			if err = cmp.Or(err, s.repairModels(ctx, study, models)); err != nil {
 				firstErr = cmp.Or(firstErr, err)

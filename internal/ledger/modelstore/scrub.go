@@ -17,7 +17,7 @@ const ScrubBytesPerSecond = 512 << 10
 // by which the caller paces it, and whether it completed a cycle.
 func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplete bool, err error) {
 	cursor, cycleComplete := s.advanceScrubCursor()
-	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
+	model, err := s.getReadableModel(cursor.StudyID, cursor.Version)
 	if errors.Is(err, ErrNotCommitted) {
 		return 0, cycleComplete, nil
 	}
@@ -75,7 +75,7 @@ func (s *Store) selectScrubbedObjects(passInterval time.Duration) (cursors []scr
 }
 
 func (s *Store) scrubObject(ctx context.Context, cursor scrubCursor, checkInterval time.Duration) error {
-	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
+	model, err := s.getUploadableModel(cursor.StudyID, cursor.Version)
 	if s.isLostSegmentError(err) {
 		return nil
 	} else if err != nil {

@@ -31,7 +31,7 @@ func (s *Store) UploadModels(ctx context.Context) (firstErr error) {
 func (s *Store) uploadStudy(ctx context.Context, study *fedfencev1.Study) (firstErr error) {
 	// visitVersion reports whether a cursor may pass the version.
 	visitVersion := func(number uint64, isEvicted bool) bool {
-		model, err := s.getCommittedModel(study.GetId(), number)
+		model, err := s.getUploadableModel(study.GetId(), number)
 		if s.isLostSegmentError(err) {
 			return true // After a repair of the segment, ScrubObjects has the model uploaded.
 		}

@@ -58,9 +58,9 @@ func (l *Ledger) ReadArchivedModel(studyID uint32, version uint64) ([]byte, erro
 	return readStore(l, func(s *store) ([]byte, error) { return s.db.ReadModel(studyID, version) })
 }
 
-// ReadVersionRecord calls that method of the current database.
-func (l *Ledger) ReadVersionRecord(studyID uint32, version uint64) (*fedfencev1.Record, error) {
-	return readStore(l, func(s *store) (*fedfencev1.Record, error) { return s.db.ReadVersionRecord(studyID, version) })
+// ReadVersionRecords calls that method of the current database.
+func (l *Ledger) ReadVersionRecords(studyID uint32, version uint64) ([]*fedfencev1.Record, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Record, error) { return s.db.ReadVersionRecords(studyID, version) })
 }
 
 // ListModelSegments maps the hash of each segment of ArchiveModels to its first model.
