@@ -112,6 +112,9 @@ func ExplainUnavailability(err error) error {
 	if _, isForeign := errors.AsType[x509.UnknownAuthorityError](err); isForeign {
 		return fmt.Errorf("%w\nThese servers belong to another cluster. After a restore from a backup, get the new cluster.json from the operator", err)
 	}
+	if slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) == connect.CodeDataLoss }) {
+		return fmt.Errorf("%w\nNo replica has an intact copy of this history. The operator can put it back with 'fedfence backup repair'", err)
+	}
 	for _, serverErr := range unavailable.ServerErrors {
 		if !errors.Is(serverErr, syscall.ECONNREFUSED) {
 			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one", err)
