@@ -149,16 +149,17 @@ func (s *Store) listKnownModels(study *fedfencev1.Study, firstNumber uint64, lim
 		return models, err
 	}
 	firstCount := int(getNextBlockStart(firstNumber) - firstNumber)
-	if limit <= firstCount && s.config.Archive != nil {
-		// The rows of a block are in one segment, and so are its records.
-		if models, err = s.listRecordedModels(study, firstNumber, limit); !s.isLostSegmentError(err) {
-			return models, err
+	if limit <= firstCount {
+		if s.config.Archive != nil {
+			if models, err = s.listRecordedModels(study, firstNumber, limit); !s.isLostSegmentError(err) {
+				return models, err
+			}
 		}
-		return nil, nil
-	} else if limit == 1 {
-		return nil, nil
+		// A restore may have salvaged some rows of the block.
+		if firstCount = limit / 2; firstCount == 0 {
+			return nil, nil
+		}
 	}
-	firstCount = min(firstCount, limit-1)
 	first, firstErr := s.listKnownModels(study, firstNumber, firstCount)
 	second, secondErr := s.listKnownModels(study, firstNumber+uint64(firstCount), limit-firstCount)
 	return append(first, second...), cmp.Or(firstErr, secondErr)
