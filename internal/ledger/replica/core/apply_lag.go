@@ -27,8 +27,7 @@ func (c *Core) getPastCommitIndex(ageTicks uint64) uint64 {
 // it has applied its log, and a lagging follower cannot verify or read. A silent voter does
 // not count as lagging, and one that has stopped applying, or waits for its log, only if the majority needs it.
 func (c *Core) ShouldDelayBulkWrites() bool {
-	oldestCommit := c.getPastCommitIndex(applyLagTicks - 1)
-	if c.applies.appliedIndex < oldestCommit && !c.isWriteSlow() {
+	if c.applies.appliedIndex < c.getPastCommitIndex(applyLagTicks-1) && !c.isWriteSlow() {
 		return true
 	}
 	voterCount, stalledCount, silentCount := 0, 0, 0
@@ -42,7 +41,8 @@ func (c *Core) ShouldDelayBulkWrites() bool {
 		if status == nil && member.Name != c.name {
 			silentCount++
 		}
-		if status == nil || status.AppliedIndex >= oldestCommit {
+		// A commit takes one round trip to reach the voter and return in its probe.
+		if status == nil || status.AppliedIndex >= c.getPastCommitIndex(applyLagTicks-1+uint64(min(max(p.delay.baseRoundTrip, 0), maxBaseRoundTrip)/TickInterval)) {
 			continue
 		}
 		if c.now-p.appliedAt < applyStallTimeout && !p.status.WriteSlow {

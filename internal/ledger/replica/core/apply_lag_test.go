@@ -36,3 +36,19 @@ func TestBulkWritesWaitForVotersThatStillApply(t *testing.T) {
 	c.applies.appliedIndex = 99
 	require.True(t, c.ShouldDelayBulkWrites(), "this replica")
 }
+
+func TestRoundTripOfAVoterIsNoApplyLag(t *testing.T) {
+	c := &Core{name: "a", log: &memoryLog{hardState: &peerv1.HardState{}}}
+	c.membership.members = []*v1.Member{{Name: "a", Voter: true}, {Name: "b", Voter: true}}
+	for range maxLearnerLagTicks {
+		c.tickCount++
+		c.log.hardState.Commit, c.applies.appliedIndex = c.tickCount, c.tickCount
+		c.recordCommitIndex()
+	}
+	const roundTripTicks = 20
+	distant := c.getOrAddPeer("b")
+	distant.delay.baseRoundTrip, distant.status = roundTripTicks*TickInterval, &peerv1.Probe{AppliedIndex: c.tickCount - roundTripTicks}
+	require.False(t, c.ShouldDelayBulkWrites())
+	distant.status.AppliedIndex -= applyLagTicks
+	require.True(t, c.ShouldDelayBulkWrites())
+}
