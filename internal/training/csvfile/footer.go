@@ -21,7 +21,7 @@ const (
 
 // checkFooter refuses a row of column sums among lastRows, whatever its label. A record can have such a sum too, as the
 // dose 300 after three of 100 does. So the sums must be conclusive, or the labels must differ in kind from all earlier first cells.
-func (t *Table) checkFooter(lastRows []Row) error {
+func (t *Table) checkFooter(lastRows []Row, signed signedColumns) error {
 	if t.header == nil {
 		return nil
 	}
@@ -33,10 +33,10 @@ func (t *Table) checkFooter(lastRows []Row) error {
 		if len(footer) == 1 && isWord(first.cells[0]) {
 			minAddendCount = 2
 		}
-		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(footer, records) {
+		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(footer, records, signed) {
 			index = 0
 		} else if !slices.ContainsFunc(footer, func(row Row) bool { return !isFooterLabel(row.cells[0], records) }) {
-			index = slices.IndexFunc(footer, func(row Row) bool { return countLargeSums(row, records, minAddendCount) > 0 })
+			index = slices.IndexFunc(footer, func(row Row) bool { return countLargeSums(row, records, minAddendCount, signed) > 0 })
 		}
 		if index >= 0 {
 			return fmt.Errorf("line %d: the row has the sums of the rows above: remove the row of totals, or if it is a record, move it up", footer[index].Line)
@@ -48,8 +48,11 @@ func (t *Table) checkFooter(lastRows []Row) error {
 // hasConclusiveSums reports whether the first row of footer has one sum of records with minConclusiveUnitCount, two
 // with a unit count of minLargeSum, or a large sum in its first cell and in another one.
 // Each large number in each examined row may match by coincidence, so both thresholds grow in proportion beyond maxMismatchesPerSum.
-func hasConclusiveSums(footer []Row, records iter.Seq[Row]) bool {
-	unitCounts := measureLargeSums(footer[0], records, 3)
+func hasConclusiveSums(footer []Row, records iter.Seq[Row], signed signedColumns) bool {
+	if !hasAlphabeticWord(footer[0].cells[0]) {
+		signed = nil // A sum of signed numbers is as large as a record's number, so it matches by coincidence more often.
+	}
+	unitCounts := measureLargeSums(footer[0], records, 3, signed)
 	sumCount, preciseCount := countSums(unitCounts, 0), countSums(unitCounts, minLargeSum)
 	mismatchCount := (len(unitCounts) - sumCount) * len(footer)
 	scale := max(1, float64(mismatchCount)/float64(maxMismatchesPerSum*max(1, preciseCount)))

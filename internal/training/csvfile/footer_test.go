@@ -12,6 +12,7 @@ import (
 const (
 	datedRows    = "2027-01-01,8000,1\n2027-01-02,9000,0\n2027-01-03,7000,1\n"
 	numberedRows = "Day 1,8000,1\nDay 2,9000,0\nDay 3,7000,1\n"
+	signedRows   = "1,811,1\n2,902,0\n3,731,1\n4,-433,0\n5,-215,0\n"
 	weekdayRows  = "Mon,8123,61\nTue,9045,40\nWed,7311,52\n"
 )
 
@@ -26,6 +27,9 @@ func TestFooterWithSumsIsRefused(t *testing.T) {
 		numberedRows + "Total 2027,24000,2":                           "line 5",
 		numberedRows + "2027 total,24000,2":                           "line 5",
 		"Mon,8000,1\nTue,9000,0\nTotal for 2 days,17000,1":            "line 4",
+		signedRows + "Summe,1796,2":                                   "line 7",
+		signedRows + "Summe 2027,1796,2":                              "line 7",
+		"d1,-811,1\nd2,-902,0\nd3,731,1\nSumme,-982,2":                "line 5",
 		weekdayRows + "Woche,24479,51":                                "line 5",
 		weekdayRows + "Woche,24479,153\nMaximum,9045,61":              "line 5",
 		"Mon,81,61\nTue,90,40\nWed,73,52\nWoche,244,153":              "line 5",
@@ -40,6 +44,7 @@ func TestFooterWithSumsIsRefused(t *testing.T) {
 func TestRecordWithACoincidentalSumIsRead(t *testing.T) {
 	for _, rows := range []string{
 		numberedRows + "Day 4,24000,2",
+		signedRows + "6,1796,2",
 		datedRows + "unknown,24000,2",
 		datedRows + ",24000,2\n2027-01-05,100,0",
 		"Jan 29,100,0\nJan 30,100,0\nJan 31,100,0\nFeb 1,300,0",
@@ -96,7 +101,7 @@ func TestSumsOfAllColumnsTakeOneScan(t *testing.T) {
 			rowCount++
 		}
 	}
-	require.Zero(t, countLargeSums(Row{cells: slices.Repeat([]string{"300"}, 50)}, rows, 3))
+	require.Zero(t, countLargeSums(Row{cells: slices.Repeat([]string{"300"}, 50)}, rows, 3, nil))
 	require.Equal(t, 1, scanCount)
 	require.Equal(t, 3, rowCount, "the scan must end when every column has exceeded its sum")
 }

@@ -59,7 +59,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	var firstComplete Row
 	var lastRows []Row
 	totalLabelIndex, fillsUnnamedEnd := -1, t.countRequiredCells() < len(t.Names)
-	headerNames := newNameSet(t.header)
+	headerNames, signed := newNameSet(t.header), signedColumns{}
 	handleRow := func(row Row) error {
 		if t.isReorderedHeader(row, headerNames) {
 			return errOtherHeader
@@ -74,6 +74,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 		if lastRows = append(lastRows[max(0, len(lastRows)+1-maxFooterRowCount):], row); totalLabelIndex < 0 {
 			totalLabelIndex, _ = t.findTotalLabel(row)
 		}
+		signed.addRow(row)
 		if err := handleRow(row); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
@@ -84,9 +85,9 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	case fillsUnnamedEnd:
 		return fmt.Errorf("line %d: every row has a value in the last column, which has no name: name it, or put cells that contain %q in quotes", firstComplete.Line, t.body.separator)
 	case totalLabelIndex >= 0:
-		return cmp.Or(t.checkTotals(totalLabelIndex), t.checkFooter(lastRows), quotes.checkRows())
+		return cmp.Or(t.checkTotals(totalLabelIndex, signed), t.checkFooter(lastRows, signed), quotes.checkRows())
 	}
-	return cmp.Or(t.checkFooter(lastRows), quotes.checkRows())
+	return cmp.Or(t.checkFooter(lastRows, signed), quotes.checkRows())
 }
 
 // scanDataRows is an iterator. It skips the repeated headers of concatenated exports.

@@ -37,7 +37,7 @@ func (t *Table) findTotalLabel(row Row) (index int, canBeValue bool) {
 }
 
 // checkTotals refuses a table with a row of totals. labelIndex is the column of the first of totalLabels.
-func (t *Table) checkTotals(labelIndex int) error {
+func (t *Table) checkTotals(labelIndex int, signed signedColumns) error {
 	var first, last Row
 	var sinceLabel, all columnSums
 	// One sum among several rows with the label is a coincidence. The copy of a single row, or a sum of at most 1, proves nothing either way.
@@ -65,7 +65,7 @@ func (t *Table) checkTotals(labelIndex int) error {
 		}
 	}
 	isOnlyInLastRow := first.Line == last.Line && strings.EqualFold(first.cells[labelIndex], "total") && !slices.ContainsFunc(first.cells[labelIndex+1:], isWord)
-	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-neutralCount || labeledCount == 1 && all.matchesRow(first) || t.hasBlockSums() {
+	if hasOtherDigit && !hasOtherWord || all.rowCount > 0 && isOnlyInLastRow || 2*sumCount > labeledCount-neutralCount || labeledCount == 1 && all.matchesRow(first) || t.hasBlockSums(signed) {
 		return t.newTotalsError(first)
 	}
 	return nil
