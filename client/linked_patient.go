@@ -29,6 +29,7 @@ type LinkedPatient struct {
 }
 
 // NewLinkedPatient returns the patient of a pairing code, with the mandates that the device has stored.
+// If the device has an identity.Device, pass its DeviceKey, which tells whether an earlier release paired it.
 func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.Signer) *LinkedPatient {
 	l := &LinkedPatient{Patient: c.NewPatient(pairing.Patient, absentKey{}), pairing: pairing, deviceKey: deviceKey, syncSlot: make(chan struct{}, 1)}
 	l.Patient.linked = l

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,11 @@ import (
 
 const columnsFormatVersion = 1
 
+// completeField is a name that no data field has. Its entry means that the columns of a study include those of any unrecorded mandates.
+const completeField = ""
+
+func newCompleteColumns() fieldColumns { return fieldColumns{completeField: {"complete"}} }
+
 // fieldColumns maps each data field to a sorted set of columns.
 type fieldColumns map[string][]string
 
@@ -22,6 +28,12 @@ func (f fieldColumns) addColumns(other fieldColumns) {
 		if len(columns) > 0 {
 			f[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f[name], columns))))
 		}
+	}
+}
+
+func (f fieldColumns) addTerms(terms *protocol.Terms) {
+	for _, field := range terms.Fields {
+		f.addColumns(fieldColumns{field.Name: field.Columns})
 	}
 }
 
@@ -41,9 +53,7 @@ type columnsFile struct {
 func (p *Patient) recordSignedColumns(study uint32, signed *protocol.Terms, known fieldColumns, lockTimeout time.Duration) (fieldColumns, error) {
 	union := fieldColumns{}
 	union.addColumns(known)
-	for _, field := range signed.Fields {
-		union.addColumns(fieldColumns{field.Name: field.Columns})
-	}
+	union.addTerms(signed)
 	if p.statePath == "" {
 		return union, nil
 	}
@@ -81,20 +91,77 @@ func (p *Patient) recordGrantColumns(request GrantRequest) {
 		return
 	}
 	superseded, _ := p.GetMandate(request.Study)
-	p.recordDocumentColumns(request.Study, superseded.Terms, jsonfile.LockTimeout)
-	p.recordDocumentColumns(request.Study, request.Terms.Document, jsonfile.LockTimeout)
+	p.recordDocumentColumns(request.Study, superseded.Terms, nil, jsonfile.LockTimeout)
+	p.recordDocumentColumns(request.Study, request.Terms.Document, nil, jsonfile.LockTimeout)
 }
 
 // recordMandateColumns is recordGrantColumns for a linked device, which only receives mandates.
 // A held lock delays it by at most revocationStorageTimeout.
 func (p *Patient) recordMandateColumns(mandates []Mandate) {
 	for _, mandate := range mandates {
-		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms, revocationStorageTimeout/time.Duration(len(mandates)))
+		var known fieldColumns
+		if p.hasUnrecordedMandates() && mandate.Grant.PreviousPosition == 0 {
+			known = newCompleteColumns()
+		}
+		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms, known, revocationStorageTimeout/time.Duration(len(mandates)))
 	}
 }
 
-func (p *Patient) recordDocumentColumns(study uint32, document []byte, lockTimeout time.Duration) {
+func (p *Patient) recordDocumentColumns(study uint32, document []byte, known fieldColumns, lockTimeout time.Duration) {
 	if terms, err := protocol.ParseTerms(document); err == nil {
-		_, _ = p.recordSignedColumns(study, terms, nil, lockTimeout) // An unreadable file stops only a Participant.
+		_, _ = p.recordSignedColumns(study, terms, known, lockTimeout) // An unreadable file stops only a Participant.
 	}
+}
+
+// hasUnrecordedMandates reports whether the device was linked by a release that stored neither mandates nor columns.
+func (p *Patient) hasUnrecordedMandates() bool {
+	if p.linked == nil {
+		return false
+	}
+	key, ok := p.linked.deviceKey.(interface{ HasUnrecordedMandates() bool })
+	return ok && key.HasUnrecordedMandates()
+}
+
+// fetchEarlierColumns returns the columns of all terms that a grant before this one can have signed.
+func (p *Patient) fetchEarlierColumns(ctx context.Context, grant *protocol.Grant) (fieldColumns, error) {
+	versions, err := p.client.ListTerms(ctx, grant.Study, MaxAttempts(mandateReadAttemptCount))
+	if err != nil {
+		return nil, err
+	}
+	columns := newCompleteColumns()
+	for _, version := range versions {
+		if len(version.GetDocument()) == 0 || version.GetApprovalPosition() > grant.PreviousPosition {
+			continue
+		}
+		terms, err := protocol.ParseTerms(version.GetDocument())
+		if err != nil {
+			return nil, err
+		}
+		columns.addTerms(terms)
+	}
+	return columns, nil
+}
+
+// completeColumns adds the columns of any unrecorded mandates to t and to its study. It calls the ledger once per study.
+func (s *participantSession[F]) completeColumns(ctx context.Context, t *turn[F], mandate Mandate) error {
+	if s.ReadColumns != nil || !s.Patient.hasUnrecordedMandates() || mandate.Grant.PreviousPosition == 0 ||
+		len(t.terms.fieldColumns) == 0 || t.terms.signed == nil || t.terms.fieldColumns[completeField] != nil {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, t.deadline)
+	defer cancel()
+	columns, err := s.Patient.fetchEarlierColumns(ctx, mandate.Grant)
+	if err != nil {
+		return fmt.Errorf("read the earlier terms of study %d: %w", t.study, err)
+	}
+	columns.addColumns(t.terms.fieldColumns)
+	if t.terms.fieldColumns, err = s.Patient.recordSignedColumns(t.study, t.terms.signed, columns, revocationStorageTimeout); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if study := s.studies[t.study]; study != nil && study.mandate.Position == mandate.Position {
+		study.terms.fieldColumns = t.terms.fieldColumns
+	}
+	return nil
 }

@@ -317,6 +317,97 @@ func TestLinkedDeviceDoesNotReadARemovedColumnOfAnUnusedMandate(t *testing.T) {
 	}
 }
 
+func TestUpgradedLinkedDeviceChecksEarlierTermsOnce(t *testing.T) {
+	t.Parallel()
+	for _, history := range []string{"column removed", "column added", "newly paired", "first grant"} {
+		p, path := newTestPhone(t), filepath.Join(t.TempDir(), "device.json")
+		// 1f132b5 writes the same device file, without the pairing if the device is not linked yet.
+		device := identity.Device{FormatVersion: 1, DeviceKey: identity.Key{PrivateKey: p.deviceKey}}
+		if history != "newly paired" {
+			device.Pairing = &p.pairing
+		}
+		require.NoError(t, jsonfile.WriteValue(path, device, 0o600))
+		file := mustSucceed(identity.Lock(t.Context(), path))
+		require.NoError(t, file.LinkDevice(p.pairing))
+		file.Unlock()
+
+		var versions []*fedfencev1.Terms
+		approveColumns := func(columns ...string) []byte {
+			terms := newPrivateTerms()
+			terms.Fields[0].Columns, terms.Privacy.Budget = columns, 100*terms.Privacy.Budget
+			version := &fedfencev1.Terms{Version: uint32(len(versions) + 1), Document: p.mock.setRoundTerms(t, terms)}
+			if mandate, ok := p.portal.GetMandate(mockStudy); ok {
+				version.ApprovalPosition = mandate.Position + 1
+			}
+			versions = append(versions, version)
+			return version.Document
+		}
+		grantTerms := func(document []byte) {
+			request := newGrantRequest(p.deviceKey)
+			request.Terms.Document = document
+			mustSucceed(p.portal.Grant(t.Context(), request))
+		}
+		earlier := approveColumns("lead_1", "lead_2")
+		if history != "first grant" {
+			grantTerms(earlier)
+		}
+		columns := []string{"lead_2"}
+		if history == "column added" {
+			columns = []string{"lead_1", "lead_2", "lead_3"}
+		}
+		current := approveColumns(columns...)
+		grantTerms(current)
+
+		var listCount, readCount atomic.Int64
+		var isUnavailable atomic.Bool
+		listTerms := func(_ context.Context, request *fedfencev1.ListTermsRequest) (*fedfencev1.ListTermsResponse, error) {
+			if isUnavailable.Load() {
+				return nil, connect.NewError(connect.CodeUnavailable, errors.New("no leader"))
+			}
+			if request.GetFirstVersion() == 1 {
+				listCount.Add(1)
+			}
+			return &fedfencev1.ListTermsResponse{Terms: versions[request.GetFirstVersion()-1:]}, nil
+		}
+		p.mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			switch procedure := request.URL.Path; procedure {
+			case fedfencev1connect.StudyServiceListTermsProcedure:
+				next = connect.NewUnaryHandlerSimple(procedure, listTerms)
+			case fedfencev1connect.DeviceServiceListDeviceMandatesProcedure:
+				next = connect.NewUnaryHandlerSimple(procedure, p.listMandates)
+			}
+			next.ServeHTTP(writer, request)
+		})
+		participateInNewProcess := func() error {
+			c, loaded := p.mock.newClient(t, client.Options{StateDirectory: p.directory}), mustSucceed(identity.LoadDevice(path))
+			linked := c.NewLinkedPatient(*loaded.Pairing, loaded.DeviceKey)
+			mustSucceed(linked.SyncMandates(t.Context()))
+			participant := client.Participant[string]{
+				Patient: linked.Patient, Device: c.NewDevice(loaded.DeviceKey), Study: mockStudy, Trainer: client.TrainerFunc[string](trainConstant),
+				ReadField: func(string) (string, error) { readCount.Add(1); return "", nil },
+			}
+			_, err := participant.Participate(t.Context())
+			return err
+		}
+		if history == "column removed" {
+			isUnavailable.Store(true)
+			require.ErrorContains(t, participateInNewProcess(), "earlier terms")
+			isUnavailable.Store(false)
+		}
+		for range 2 {
+			if err := participateInNewProcess(); history == "column removed" {
+				require.ErrorContains(t, err, "needs ReadColumns")
+				require.Zero(t, readCount.Load())
+			} else {
+				require.NoError(t, err, history)
+			}
+			grantTerms(current)
+		}
+		require.Equal(t, map[string]int64{"column removed": 1, "column added": 1}[history], listCount.Load(), history)
+	}
+}
+
+// Without a device file, nothing records which release paired the device.
 func TestKnownBugUpgradedLinkedDeviceReadsARemovedColumn(t *testing.T) {
 	t.Parallel()
 	p := newTestPhone(t)

@@ -12,7 +12,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// turn is a Participant's part in one round. It is not modified, because the computation of a private study can outlive it.
+// turn is a Participant's part in one round. It is not modified once its computation starts, which can outlive it in a private study.
 type turn[F any] struct {
 	*Participant[F]
 	study                uint32
@@ -50,6 +50,9 @@ func (s *participantSession[F]) runTurn(result CheckInResult, outcome *Outcome) 
 	}
 	if s.DeclinesRound != nil && s.DeclinesRound(result.Study) {
 		return ErrDeclined
+	}
+	if err := s.completeColumns(ctx, &t, mandate); err != nil {
+		return err
 	}
 	return t.contributeUpdate(ctx, selection, terms, outcome)
 }

@@ -53,7 +53,7 @@ func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm 
 	if err := errors.Join(patientErr, deviceErr); err != nil {
 		return nil, err
 	}
-	return &Identity{FormatVersion: FormatVersion, ClusterID: cluster, PatientID: patient, PatientKey: Key{patientKey}, DeviceKey: Key{deviceKey}}, nil
+	return &Identity{FormatVersion: FormatVersion, ClusterID: cluster, PatientID: patient, PatientKey: Key{PrivateKey: patientKey}, DeviceKey: Key{PrivateKey: deviceKey}}, nil
 }
 
 // Recover returns an identity with the key of a recovery code that the ledger accepts, and a new Ed25519 device key.

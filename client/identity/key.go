@@ -10,7 +10,13 @@ import (
 )
 
 // Key is a private key whose text form is the algorithm's name, a colon, and the seed in hexadecimal.
-type Key struct{ *protocol.PrivateKey }
+type Key struct {
+	*protocol.PrivateKey
+	hasUnrecordedMandates bool
+}
+
+// HasUnrecordedMandates reports whether the key is that of a device file which was paired by a release without FILE.columns.
+func (k Key) HasUnrecordedMandates() bool { return k.hasUnrecordedMandates }
 
 // MarshalText implements encoding.TextMarshaler.
 func (k Key) MarshalText() ([]byte, error) {

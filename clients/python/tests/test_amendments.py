@@ -80,3 +80,37 @@ def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(clust
     linked.sync_mandates()
     with pytest.raises(NotPermittedError, match="needs read_columns"):
         run_round(Participant(linked, amended, pytest.fail, pytest.fail))
+
+
+@pytest.mark.parametrize("history", ["column removed", "column added", "newly paired", "first grant"])
+def test_upgraded_linked_device_checks_earlier_terms_once(cluster, patient, tmp_path, monkeypatch, history):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
+    path, fingerprint = tmp_path / "device.json", compute_fingerprint(patient._identity.patient_key.public_key)
+    code = f"01{patient.id.hex()}{fingerprint.hex()}"
+    device_keys = [bytes.fromhex(prepare_device_file(path)[:-6])]
+    if history != "newly paired":
+        # This is the device file of 1f132b5.
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"pairing_code": code}))
+    prepare_device_file(path, pairing_code=code)
+    if history != "first grant":
+        patient.grant_consent(study, device_keys=device_keys)
+    columns = ["age", "hiv", "pulse"] if history == "column added" else ["pulse"]
+    amended = amend_terms(cluster, study, fields={"x": columns})
+    client, first_versions = cluster.build_client(), []
+    call_ledger = client.call_ledger
+
+    def record_call(procedure, request, *arguments, **limits):
+        if procedure == "StudyService/ListTerms":
+            first_versions.append(request["firstVersion"])
+        return call_ledger(procedure, request, *arguments, **limits)
+
+    monkeypatch.setattr(client, "call_ledger", record_call)
+    for _ in range(2):
+        patient.grant_consent(amended, device_keys=device_keys)
+        (linked := LinkedPatient(client, path)).sync_mandates()
+        if history == "column removed":
+            with pytest.raises(NotPermittedError, match="needs read_columns"):
+                run_round(Participant(linked, amended, pytest.fail, pytest.fail))
+        else:
+            assert run_round(Participant(linked, amended, lambda _: CLIENT, lambda _: None)).weight == 1
+    assert first_versions.count(1) == (1 if history.startswith("column") else 0)

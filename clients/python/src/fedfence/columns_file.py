@@ -8,6 +8,8 @@ from fedfence.errors import report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 
 FieldColumns = Mapping[str, Collection[str]]
+# No data field has this name. The entry means that the columns of a study include those of any unrecorded mandates.
+COMPLETE_COLUMNS: FieldColumns = {"": ["complete"]}
 
 
 def merge_columns(*parts: FieldColumns) -> FieldColumns:

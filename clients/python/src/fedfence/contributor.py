@@ -174,6 +174,9 @@ class Contributor:
         assignment = selection.assignment
         expiry_time = selection.convert_ledger_time(mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS)
         self._expiry_times = {mandate.position: expiry_time}
+        if isinstance(self.patient, LinkedPatient) and not self.read_columns:
+            limits = {"deadline": selection.compute_training_deadline(), "retry_budget": MANDATE_READ_ATTEMPT_COUNT}
+            self._signed_columns = self.patient.complete_columns(mandate.grant, self._signed_columns, **limits)
         self._check_assignment(mandate, assignment)
         compute_update = self._choose_computation(selection, check_cancellation)
         privacy = self._terms.privacy if self._terms else None

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from fedfence.client import Client, Study
 from fedfence.codes import format_device_key, format_pairing_code, parse_pairing_code
+from fedfence.columns_file import COMPLETE_COLUMNS, FieldColumns, merge_columns
 from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
 from fedfence.consent_state import ConsentState, StudyConsent
 from fedfence.encoding import JsonObject, decode_base64, get_integer
@@ -25,6 +26,8 @@ from fedfence.state_store import StateStore
 from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
+# Set if PATH.columns has been kept since the device was first paired with its patient.
+_RECORDS_COLUMNS_KEY = "records_columns"
 _LOCK_TIMEOUT_SECONDS = 10.0
 # Bounds how long a held lock of PATH.columns delays the record of all mandates' columns.
 _COLUMNS_TIMEOUT_SECONDS = 1.0
@@ -40,10 +43,13 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
         else:
             content = {_VERSION_KEY: FORMAT_VERSION, "device_key": PrivateKey.generate_random(algorithm).format_text()}
         key = PrivateKey.parse_text(content["device_key"])
-        if pairing and "pairing_code" in content:
+        if pairing and "pairing_code" not in content:
+            content[_RECORDS_COLUMNS_KEY] = True
+        elif pairing:
             previous_id, new_id = (parse_pairing_code(item["pairing_code"])[0] for item in (content, pairing))
             if previous_id != new_id:
                 _check_unlinking(path, previous_id)
+                content[_RECORDS_COLUMNS_KEY] = True
         write_json_file(path, content | pairing)
     return format_device_key(key.public_key)
 
@@ -68,6 +74,7 @@ class LinkedPatient(Revoker):
             content = read_json_file(self.path, _VERSION_KEY)
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = pairing = parse_pairing_code(content["pairing_code"])
+        self._has_unrecorded_mandates = not content.get(_RECORDS_COLUMNS_KEY)
         # The start of the latest sync_mandates, on the monotonic clock.
         self.sync_time = -math.inf
         fingerprint = compute_fingerprint(self.device_key.public_key).hex()
@@ -177,7 +184,24 @@ class LinkedPatient(Revoker):
             for mandate in mandates:
                 if terms := mandate.terms:
                     timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(mandates)
-                    self.spending_file.record_signed_columns(mandate.grant.study_id, terms.columns, timeout_seconds)
+                    is_first = self._has_unrecorded_mandates and not mandate.grant.previous_position
+                    columns = merge_columns(terms.columns, COMPLETE_COLUMNS if is_first else {})
+                    self.spending_file.record_signed_columns(mandate.grant.study_id, columns, timeout_seconds)
+
+    def complete_columns(self, grant: Grant, columns: FieldColumns, **limits: float) -> FieldColumns:
+        """Add the columns of all terms that an unrecorded grant can have signed. It calls the ledger once per study."""
+        is_complete = not self._has_unrecorded_mandates or COMPLETE_COLUMNS.keys() <= columns.keys()
+        if is_complete or not columns or not grant.previous_position:
+            return columns
+        request = {"studyId": grant.study_id, "firstVersion": 1}
+        while versions := self.client.call_ledger("StudyService/ListTerms", request, **limits).get("terms"):
+            for version in versions:
+                terms = Terms.parse_json(version)
+                if terms and get_integer(version, "approvalPosition") <= grant.previous_position:
+                    columns = merge_columns(columns, terms.columns)
+            request["firstVersion"] = get_integer(versions[-1], "version") + 1
+        columns = merge_columns(columns, COMPLETE_COLUMNS)
+        return self.spending_file.record_signed_columns(grant.study_id, columns, _COLUMNS_TIMEOUT_SECONDS)
 
     def _fetch_mandates(self, **limits: float) -> tuple[ConsentState, InvalidDataError | None]:
         """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""
