@@ -4,7 +4,7 @@
 - **Found by:** a tester, a model, and confirmed with the Go client on real processes.
 - **Symptom:** Three of 100 devices polled without proofs, in 60 rounds of 2 s. With a cohort of 95 and no fault, two of them were selected in every round. The table has the greatest lead over the honest median.
 - **Cause:** If the cohort was within its square root of all patients, a vacancy admitted any lead, and a polling device saw it before standby did. Also, a selection at a restarted aggregator that still had an old booking vanished in the merge of the turn counts.
-- **Fix:** Partial. A patient who is ahead and not due is refused if no device has missed an appointment for about five rounds, and the always-on devices with a lower lead exceed the cohort. A merge adds a selection to the count of an earlier round. Two cases remain, because the cohort may then need those who are ahead. With 1% of the devices offline, the simulated lead over the honest mean reaches 3.6 with a cohort of 90 and 5.1 with 95, in 100 rounds. With servers that are down half of the time, it reaches 2.6 with a cohort of 90. Refusing whenever attendance was above 95% lowered the first two to 1.4 and 2.7, but [left cohorts short](refused-standby-leaves-cohort-short.md). Ignoring the open round's attendance left seed 1907 of the random workloads short, and counting patients who had just granted again did so with seed 3880.
+- **Fix:** Partial. A patient who is ahead and not due is refused if no device has missed an appointment for about five rounds, and the always-on devices with a lower lead exceed the cohort. A merge adds a selection to the count of an earlier round. Two cases remain, because the cohort may then need those who are ahead. With 1% of the devices offline, the simulated lead over the honest mean reaches 3.6 with a cohort of 90 and 5.1 with 95, in 100 rounds. With 2% offline and a cohort of 90, it reaches 9.2, as before the fix. With servers that are down half of the time, it reaches 2.6 with a cohort of 90. Refusing whenever attendance was above 95% lowered the leads at 1% offline to 1.4 and 2.7, but [left cohorts short](refused-standby-leaves-cohort-short.md). Ignoring the open round's attendance left seed 1907 of the random workloads short, and counting patients who had just granted again did so with seed 3880.
 - **Test:** `TestPollingGainsAtMostTwoTurnsInACohortOfMostPatients` and `TestSelectionAtAnAggregatorWithAnOldBookingCountsAsATurn` fail without the fix. `TestKnownBugPollingLeadInALargeCohortWithAFewDevicesOffline` and `TestKnownBugPollingLeadInALargeCohortUnderRepeatedOutages` show the open part.
 - **Cost:** If two devices go offline at once after full attendance, a refused patient may leave a vacancy empty for that round.
 
