@@ -116,17 +116,14 @@ func (m *machine) checkSignedLimits(t require.TestingT) (exhaustedCount int) {
 
 // The histories have regrants, key rotations, retries, new coordinators, amendments, crashes and snapshots.
 func TestNoHistoryExceedsASignedBudget(t *testing.T) {
-	var exhaustedCount int
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntilCovered(t, "exhausted a budget", func(t *rapid.T) bool {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
 		m.upgradeLedger(t)
 		m.applyOperations(t, true, m.newReview(privateStudy, decisionApprove, false))
 		m.runHistory(t, 12, privateStudy)
-		exhaustedCount += m.checkSignedLimits(t)
+		return m.checkSignedLimits(t) > 0
 	})
-	require.Positive(t, exhaustedCount, "no generated history exhausted a budget")
-	t.Logf("%d exhausted budgets", exhaustedCount)
 }
 
 func TestUpgradedLedgerAgreesWithNaiveReplay(t *testing.T) {

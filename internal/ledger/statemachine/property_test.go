@@ -355,15 +355,24 @@ func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
 	m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
 }
 
+// checkUntilCovered checks batches of random histories until property reports that one has reached the state
+// that coverage describes. A small RAPID_CHECKS can miss that state. The first violation ends the test.
+func checkUntilCovered(t *testing.T, coverage string, property func(*rapid.T) (isCovered bool)) {
+	const maxBatchCount = 40
+	isCovered := false
+	for batchCount := 0; !isCovered; batchCount++ {
+		require.Less(t, batchCount, maxBatchCount, "no generated history %s", coverage)
+		rapid.Check(t, func(t *rapid.T) { isCovered = property(t) || isCovered })
+	}
+}
+
 func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
-	var versionCount uint64
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntilCovered(t, "published a version", func(t *rapid.T) bool {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
 		m.runHistory(t, 12, 1, 2)
-		versionCount += m.log.getHeadVersion(1)
+		return m.log.getHeadVersion(1) > 0
 	})
-	require.Positive(t, versionCount, "no generated history published a version")
 }
 
 func TestAuditsAgreeAcrossIndexBlocks(t *testing.T) {
