@@ -63,24 +63,28 @@ func TestUploadIsNotRetriedAfterAnotherProcessRevokes(t *testing.T) {
 
 func TestParticipantLearnsThatItsMandateEndedElsewhere(t *testing.T) {
 	t.Parallel()
-	p := newTestPhone(t)
-	// The list of mandates is not empty after the revocation.
-	p.joinStudy(2)
-	p.joinStudy(1)
-	_, participant := p.startProcess(trainConstant)
-	participant.AllStudies, participant.Study = false, 1
-	participant.Patient = mustSucceed(p.mock.newClient(t, client.Options{}).RestorePatient(p.pairing.Patient, p.patientKey, p.portal.GetState()))
-	p.mock.runLocked(func() { p.mock.refusalCode = protocol.CodeNotCovered })
-	for refusalCount := 1; refusalCount <= 16; refusalCount++ {
-		_, err := participant.Participate(t.Context())
-		requireRefusal(t, err, protocol.CodeNotCovered)
-		require.Equal(t, refusalCount < 16, hasMandate(participant.Patient))
-		if refusalCount == 4 {
-			mustSucceed(p.portal.Revoke(t.Context(), 1))
+	// hasOtherStudy decides whether the list of mandates is empty after the revocation.
+	for _, hasOtherStudy := range []bool{false, true} {
+		p := newTestPhone(t)
+		if hasOtherStudy {
+			p.joinStudy(2)
 		}
+		p.joinStudy(1)
+		_, participant := p.startProcess(trainConstant)
+		participant.AllStudies, participant.Study = false, 1
+		participant.Patient = mustSucceed(p.mock.newClient(t, client.Options{}).RestorePatient(p.pairing.Patient, p.patientKey, p.portal.GetState()))
+		p.mock.runLocked(func() { p.mock.refusalCode = protocol.CodeNotCovered })
+		for refusalCount := 1; refusalCount <= 16; refusalCount++ {
+			_, err := participant.Participate(t.Context())
+			requireRefusal(t, err, protocol.CodeNotCovered)
+			require.Equal(t, refusalCount < 16, hasMandate(participant.Patient))
+			if refusalCount == 4 {
+				mustSucceed(p.portal.Revoke(t.Context(), 1))
+			}
+		}
+		require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate)
+		p.requireCounts(0, 2)
 	}
-	require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate)
-	p.requireCounts(0, 2)
 }
 
 func TestSessionReadsTheMandatesAfterTheirFileIsDamaged(t *testing.T) {

@@ -1,6 +1,8 @@
 """A worker process that `fit` forks inherits the descriptors that other threads have open."""
 
+import json
 import os
+import select
 import signal
 import time
 
@@ -10,6 +12,7 @@ from test_participant import build_participant, run_round
 from test_training_code import create_private_study
 
 from fedfence.files import lock_file
+from fedfence.watchdog import _spawn_process
 
 
 class ForkedWorkers:
@@ -62,3 +65,14 @@ def test_private_round_does_not_wait_for_a_worker(cluster, patient, workers, mon
     monkeypatch.setattr(os, "pipe", open_inherited_pipe)
     run_round(build_participant(patient, study))
     assert workers.kill_workers() <= {-signal.SIGKILL}
+
+
+def test_watchdog_closes_inherited_descriptors(tmp_path, workers):
+    (job_path := tmp_path / "job.json").write_text(json.dumps({"start_time": time.monotonic() + 2 * TIMEOUT_SECONDS}))
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor, "rb") as reader:
+        with os.fdopen(write_descriptor, "wb"), job_path.open() as job_file:
+            os.set_inheritable(write_descriptor, True)
+            workers.pids.append(_spawn_process(job_file.fileno()))
+        assert select.select([reader], [], [], TIMEOUT_SECONDS)[0]
+    assert workers.kill_workers() == {-signal.SIGKILL}

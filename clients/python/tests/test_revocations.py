@@ -1,5 +1,6 @@
 """Pending revocations beside other calls, held locks and damaged files."""
 
+import json
 import threading
 from datetime import timedelta
 from pathlib import Path
@@ -10,6 +11,7 @@ from test_patient import expect_lost_message, list_states
 
 from fedfence import InvalidDataError, LinkedPatient, Patient, prepare_device_file
 from fedfence.connection import Connection
+from fedfence.encoding import decode_base64, encode_base64
 from fedfence.files import lock_file
 from fedfence.keys import compute_fingerprint
 
@@ -129,3 +131,17 @@ def test_empty_revocation_file_stops_only_training_until_a_revocation_of_all(stu
     patient.revoke_all_consent()
     patient.grant_consent(study)
     assert patient.get_mandate(study.id)
+
+
+@pytest.mark.parametrize("method_name", ["revoke_mandates", "sync_mandates"])
+def test_damaged_terms_do_not_block_a_linked_device(cluster, linked, method_name):
+    linked.sync_mandates()
+    content = json.loads(linked.mandates_file.path.read_text())
+    ((terms,),) = (state["terms"] for state in content["patients"].values())
+    # The document remains valid, but no longer has the signed hash.
+    terms["document"] = encode_base64(decode_base64(terms["document"]).replace(b"USD", b"USE"))
+    linked.mandates_file.path.write_text(json.dumps(content))
+    restarted = LinkedPatient(cluster.build_client(), linked.path)
+    with pytest.raises(InvalidDataError, match="lacks the signed terms"):
+        restarted.list_mandates()
+    assert len(getattr(restarted, method_name)()) == 1

@@ -109,11 +109,11 @@ class LinkedPatient(Revoker):
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
         """
         # The revocation discards stored mandates, and must not wait for the record of their columns.
-        mandates = self.store.load_state(skips_errors=True).list_mandates()
+        state = self.store.load_state(skips_errors=True)
         try:
             return self._revoke_study(study)
         finally:
-            self._record_mandate_columns(mandates)
+            self._record_mandate_columns(state)
 
     def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
@@ -169,24 +169,24 @@ class LinkedPatient(Revoker):
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
         # The list replaces the stored mandates, whose columns an earlier call may have failed to record.
-        self._record_mandate_columns(self.store.load_state(skips_errors=True).list_mandates())
+        self._record_mandate_columns(self.store.load_state(skips_errors=True))
         _, error = self._fetch_mandates(**limits)
         self.store.save_or_warn()
         if error:
             raise error
-        self._record_mandate_columns(self.store.load_state(skips_errors=True).list_mandates())
+        self._record_mandate_columns(self.store.load_state(skips_errors=True))
         return self.list_mandates()
 
-    def _record_mandate_columns(self, mandates: list[Mandate]) -> None:
+    def _record_mandate_columns(self, state: ConsentState) -> None:
         """Store the columns of each mandate, which no participant may ever adopt."""
-        # An unreadable file stops only a participant.
-        with suppress(InvalidDataError, OSError):
-            for mandate in mandates:
-                if terms := mandate.terms:
-                    timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(mandates)
+        for study_id in state.studies:
+            # Damaged terms or an unreadable file stop only a participant.
+            with suppress(InvalidDataError, OSError):
+                if (mandate := state.get_mandate(study_id)) and (terms := mandate.terms):
+                    timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(state.studies)
                     is_first = self._has_unrecorded_mandates and not mandate.grant.previous_position
                     columns = merge_columns(terms.columns, COMPLETE_COLUMNS if is_first else {})
-                    self.spending_file.record_signed_columns(mandate.grant.study_id, columns, timeout_seconds)
+                    self.spending_file.record_signed_columns(study_id, columns, timeout_seconds)
 
     def complete_columns(self, grant: Grant, columns: FieldColumns, **limits: float) -> FieldColumns:
         """Add the columns of all terms that an unrecorded grant can have signed. It calls the ledger once per study."""

@@ -24,6 +24,8 @@ _STARTUP_SECONDS = 10
 _PROGRAM = """
 import os
 os.chdir("/")
+# An inherited descriptor may hold the app's lock, which must end when the app crashes.
+os.closerange(3, max(map(int, os.listdir("/dev/fd"))) + 1 if os.path.isdir("/dev/fd") else os.sysconf("SC_OPEN_MAX"))
 import json, sys, time
 job = json.loads(sys.stdin.buffer.readline())
 time.sleep(max(0, job["start_time"] - time.monotonic()))
