@@ -6,4 +6,4 @@
 - **Cause:** The check dropped a column once a partial sum exceeded the total, and ignored negative totals.
 - **Fix:** The reader notes the columns with a negative number, and sums those to the end.
 - **Test:** `TestFooterWithSumsIsRefused` failed without the fix. The tester's script passes.
-- **Cost:** Up to one more scan of the file for each examined last row, if its label is a word and it has a large number in such a column. Such a sum does not count beside a numeric first cell that resembles the records', because it matches by coincidence more often.
+- **Cost:** Up to one more scan of the file for each examined last row with an unusual label and a large number in such a column. Such a sum does not count beside a first cell that resembles the records', unless that is a word that none of them has.

@@ -49,14 +49,28 @@ func (t *Table) checkFooter(lastRows []Row, signed signedColumns) error {
 // with a unit count of minLargeSum, or a large sum in its first cell and in another one.
 // Each large number in each examined row may match by coincidence, so both thresholds grow in proportion beyond maxMismatchesPerSum.
 func hasConclusiveSums(footer []Row, records iter.Seq[Row], signed signedColumns) bool {
-	if !hasAlphabeticWord(footer[0].cells[0]) {
-		signed = nil // A sum of signed numbers is as large as a record's number, so it matches by coincidence more often.
+	// A sum of signed numbers matches by coincidence more often, and takes a whole scan.
+	if len(signed) > 0 && !isUniqueWord(footer[0].cells[0], records) {
+		signed = nil
 	}
 	unitCounts := measureLargeSums(footer[0], records, 3, signed)
 	sumCount, preciseCount := countSums(unitCounts, 0), countSums(unitCounts, minLargeSum)
 	mismatchCount := (len(unitCounts) - sumCount) * len(footer)
 	scale := max(1, float64(mismatchCount)/float64(maxMismatchesPerSum*max(1, preciseCount)))
 	return countSums(unitCounts, scale*minConclusiveUnitCount) > 0 || countSums(unitCounts, scale*minLargeSum) > 1 || unitCounts[0] > 0 && sumCount > 1
+}
+
+// isUniqueWord reports whether label is a word without digits that is the first cell of none of records.
+func isUniqueWord(label string, records iter.Seq[Row]) bool {
+	if !isWord(label) || hasDigit(label) {
+		return false
+	}
+	for row := range records {
+		if row.cells[0] == label {
+			return false
+		}
+	}
+	return true
 }
 
 // isFooterLabel reports whether label differs in kind from the first cell of each of records.

@@ -27,6 +27,7 @@ func TestFooterWithSumsIsRefused(t *testing.T) {
 		numberedRows + "Total 2027,24000,2":                           "line 5",
 		numberedRows + "2027 total,24000,2":                           "line 5",
 		"Mon,8000,1\nTue,9000,0\nTotal for 2 days,17000,1":            "line 4",
+		"Mon,1811,1\nTue,902,0\nWed,-433,0\nWoche,2280,1":             "line 5",
 		signedRows + "Summe,1796,2":                                   "line 7",
 		signedRows + "Summe 2027,1796,2":                              "line 7",
 		"d1,-811,1\nd2,-902,0\nd3,731,1\nSumme,-982,2":                "line 5",
@@ -45,6 +46,8 @@ func TestRecordWithACoincidentalSumIsRead(t *testing.T) {
 	for _, rows := range []string{
 		numberedRows + "Day 4,24000,2",
 		signedRows + "6,1796,2",
+		"Mon,-999,1\nTue,1,-999\nWed,-1,-1\nThu,-999,-999",
+		"walk,1811,1\nrun,902,0\nwalk,-433,0\nwalk,2280,1",
 		datedRows + "unknown,24000,2",
 		datedRows + ",24000,2\n2027-01-05,100,0",
 		"Jan 29,100,0\nJan 30,100,0\nJan 31,100,0\nFeb 1,300,0",

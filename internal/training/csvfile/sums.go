@@ -37,12 +37,15 @@ type sumCandidate struct {
 	divisor     float64
 }
 
-// subtractRow reports whether the addends now exceed the sum, and no later one can reduce them.
-func (c *sumCandidate) subtractRow(row Row) (isExceeded bool) {
+// subtractRow reports whether the cell is now known to be no sum: unsigned addends exceed it, or a signed one equals it, as a code such as -999 does.
+func (c *sumCandidate) subtractRow(row Row) (isExcluded bool) {
 	if c.columnIndex >= len(row.cells) {
 		return false
 	}
 	if value, isNumber := cells.ParseNumber(row.cells[c.columnIndex], c.decimalSeparator); isNumber && value != 0 {
+		if c.isSigned && value == c.sum {
+			return true
+		}
 		c.addendCount, c.remainder = c.addendCount+1, c.remainder-value
 		for other := math.Round(math.Abs(value)); other > 0; {
 			c.divisor, other = other, math.Mod(c.divisor, other)
