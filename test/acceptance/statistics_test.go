@@ -136,10 +136,12 @@ func runCompleteQuery(e *clustertest.Exchange, deviceCount uint64, arguments ...
 	return result
 }
 
-// requireEstimates allows three margins, which noise exceeds with a probability of 4e-9.
+// requireEstimates allows three margins, which the noise of a sum exceeds with a probability of 4e-9.
+// With about 32 records, a private ratio is withheld or beyond them in about one run of 1,150.
 func requireEstimates(t *testing.T, pooled map[string]float64, result study.ResultRecord, isPrivate bool) {
 	for _, estimate := range result.ListEstimates() {
 		if expected, ok := pooled[estimate.Name]; ok {
+			require.NotNil(t, estimate.Estimate, estimate.Name)
 			require.Equal(t, isPrivate, estimate.Margin > 0, estimate.Name)
 			require.InDelta(t, expected, estimate.Value, 3*estimate.Margin+1e-6, estimate.Name)
 			delete(pooled, estimate.Name)
