@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -98,6 +100,38 @@ func TestWipedReplicaFetchesTheModelsOfALostSegmentOfVersions(t *testing.T) {
 	// No model of the lost segment's versions moves to a segment, and the later ones are too recent.
 	require.Equal(t, expectedCount, countModelFiles("restored", "ledger-1"))
 	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
+}
+
+func TestManifestsInAnArchiveTierDoNotBlockAPromotion(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	bucket, options := objectstoretest.StartSeaweedFS(t), f.restoreCluster(3)
+	listSegments := func() []string {
+		return f.listPaths("restored/nodes/*/data/state/segments/" + strings.Repeat("[0-9a-f]", 64))
+	}
+	lostName := filepath.Base(f.findVersionSegment())
+	settings := bucket.Settings
+	settings.LocalDays = new(uint16(36500))
+	for _, directory := range f.listPaths("restored/nodes/ledger-*") {
+		require.NoError(t, jsonfile.WriteValue(directory+"/object-store.json", settings, 0o600))
+		require.NoError(t, os.Remove(directory+"/data/state/segments/"+lostName))
+	}
+	segmentCount := len(listSegments())
+	cluster := clustertest.StartCluster(t, options)
+	f.waitForOutput(false, "0 models and 1 segments are lost", "status")
+	f.runCommand("backup", "accept-loss", "--yes")
+	require.Eventually(t, func() bool {
+		return len(f.listPaths("restored/nodes/*/data/state/segments/encrypted-*/*")) >= segmentCount
+	}, 2*time.Minute, 50*time.Millisecond)
+	for name := range bucket.ReadObjects() {
+		bucket.ErrorCodes.Store(name, "InvalidObjectState")
+	}
+	require.NoError(t, cluster.KillNode("ledger-1"))
+	for _, path := range listSegments() {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	require.NoError(t, cluster.WipeNode("ledger-1"))
+	require.NoError(t, cluster.RestartNode("ledger-1"))
+	waitUntilVoter(t, cluster, "ledger-1")
 }
 
 func TestRestoreKeepsTheModelsOfALostSegmentOfVersions(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -32,6 +34,8 @@ type fileChecks struct {
 	mutex sync.Mutex
 	// checkedTime is the beginning of the last complete check.
 	requestedTime, checkedTime time.Time
+	// hasCheckedListableFiles is set after a check that was complete, except for the models that only an unreadable segment lists.
+	hasCheckedListableFiles atomic.Bool
 }
 
 // requestCheck reports whether a check that began after minTime is complete, and otherwise makes one due.
@@ -71,7 +75,15 @@ func (s *server) checkFiles(ctx context.Context) error {
 			return nil
 		}
 		s.retryLostHistory(ctx)
-		if err := s.runWithSegments(ctx, func() error { return s.models.CheckFiles(ctx, maxCheckedBytes) }); err != nil {
+		var checkErr error
+		err := s.runWithSegments(ctx, func() error {
+			checkErr = s.models.CheckFiles(ctx, maxCheckedBytes)
+			return checkErr
+		})
+		if _, isMissing := errors.AsType[*segment.MissingError](checkErr); checkErr == nil || isMissing {
+			s.fileChecks.hasCheckedListableFiles.Store(true)
+		}
+		if err != nil {
 			return errors.Join(err, timeutil.Sleep(ctx, maintenanceInterval))
 		}
 		return nil

@@ -36,7 +36,7 @@ type modelMaintainer struct {
 // isPromotable reports whether a learner may vote. Signed records cannot be recomputed, so it needs
 // their segments too. hasHeadModels is false until m.server is set.
 func (m *modelMaintainer) isPromotable() bool {
-	return m.hasHeadModels.Load() && m.fileChecks.requestCheck(time.Time{}) && m.segments.HasPeerSegments(m.ledger.ListSegments())
+	return m.hasHeadModels.Load() && m.fileChecks.hasCheckedListableFiles.Load() && m.segments.HasPeerSegments(m.ledger.ListSegments())
 }
 
 // runUntilDone runs separate loops, because fetching the older models can take hours,
