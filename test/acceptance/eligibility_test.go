@@ -59,5 +59,5 @@ func TestLinkedDeviceUsesOnlyEligibleRecords(t *testing.T) {
 	require.Contains(t, e.runLinkedDevice("age,sex,num\n39,F,1\n,F,1\n", "stopped"), "no eligible records")
 	require.NotEmpty(t, e.runLinkedDevice("age,sex,num\n39,M,0\n40,M,0\n43,M,2\n", "received a mandate"))
 	result := runCompleteQuery(e.Exchange, 1, "study", "statistics")
-	requireEstimates(t, map[string]float64{"records": 2, "age: mean": 41.5, "sex: F": 0, "num: true": 1}, result, false)
+	requireEstimates(e.Exchange, map[string]float64{"records": 2, "age: mean": 41.5, "sex: F": 0, "num: true": 1}, result, false)
 }

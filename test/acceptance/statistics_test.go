@@ -1,10 +1,12 @@
 package acceptance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -19,8 +21,13 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/study"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/internal/training/studyfile"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
@@ -69,7 +76,7 @@ func writeTextFile(t *testing.T, text string) string {
 }
 
 // computePooledEvaluation uses only what a researcher's own program reads from the model file.
-func computePooledEvaluation(t *testing.T, path string, rows []heartRow) map[string]float64 {
+func computePooledEvaluation(t *testing.T, path string, rows []heartRow, standardization study.ResultRecord) map[string]float64 {
 	file, err := os.ReadFile(path)
 	require.NoError(t, err)
 	model, err := tensor.ParseModel(file)
@@ -78,7 +85,8 @@ func computePooledEvaluation(t *testing.T, path string, rows []heartRow) map[str
 		Features []struct{ Mean, Scale float64 }
 	}
 	require.NoError(t, json.Unmarshal([]byte(model.Metadata["fedfence.spec"]), &spec))
-	require.NotEqual(t, 50.0, spec.Features[0].Mean, "the middle of the range")
+	// If noise withholds the mean, the model has the middle of the range.
+	require.InDelta(t, cmp.Or(standardization.Columns[0].Mean, &query.Estimate{Value: 50}).Value, spec.Features[0].Mean, 1e-4)
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row heartRow) bool { return !row.isHeldOut })
 	p, count := model.Parameters, float64(len(rows))
 	pooled := map[string]float64{"records": count}
@@ -136,18 +144,82 @@ func runCompleteQuery(e *clustertest.Exchange, deviceCount uint64, arguments ...
 	return result
 }
 
-// requireEstimates allows three margins, which the noise of a sum exceeds with a probability of 4e-9.
-// With about 32 records, a private ratio is withheld or beyond them in about one run of 1,150.
-func requireEstimates(t *testing.T, pooled map[string]float64, result study.ResultRecord, isPrivate bool) {
-	for _, estimate := range result.ListEstimates() {
-		if expected, ok := pooled[estimate.Name]; ok {
-			require.NotNil(t, estimate.Estimate, estimate.Name)
-			require.Equal(t, isPrivate, estimate.Margin > 0, estimate.Name)
-			require.InDelta(t, expected, estimate.Value, 3*estimate.Margin+1e-6, estimate.Name)
-			delete(pooled, estimate.Name)
+// readNoiseSeed returns the last seed that the publisher of result drew for its round. It requires a benchmark cluster.
+func readNoiseSeed(e *clustertest.Exchange, result study.ResultRecord) privacy.Seed {
+	var publisher string
+	require.NoError(e.T, e.Auditor.ExportRecords(e.Context, result.PinnedPosition-1, func(record *fedfencev1.Record) error {
+		publisher = cmp.Or(publisher, record.GetCommand().GetActor())
+		return nil
+	}))
+	file, err := os.ReadFile(filepath.Join(provision.GetNodePath(e.Directory, publisher), node.NoiseSeedFileName))
+	require.NoError(e.T, err)
+	records, err := privacy.ReadSeedRecords(bytes.NewReader(file))
+	require.NoError(e.T, err)
+	records = slices.DeleteFunc(records, func(r privacy.SeedRecord) bool { return r.Study != result.StudyID || r.Round != result.Round })
+	require.NotEmpty(e.T, records, "seeds of %s for round %d", publisher, result.Round)
+	return records[len(records)-1].Seed
+}
+
+// replaceNoise returns a private result without its noise, and with the noise of a fixed seed. Both have margins.
+func replaceNoise(e *clustertest.Exchange, result study.ResultRecord) (withoutNoise, withFixedNoise *query.Report) {
+	version, err := e.Auditor.GetVersion(e.Context, result.StudyID, result.Version)
+	require.NoError(e.T, err)
+	response, err := e.Researcher.GetModel(e.Context, result.StudyID, result.Version)
+	require.NoError(e.T, err)
+	metadata, err := tensor.ReadMetadata(response.GetModel())
+	require.NoError(e.T, err)
+	published, err := tensor.ParseQueryResult(metadata[tensor.QueryResultKey])
+	require.NoError(e.T, err)
+	require.InEpsilon(e.T, math.Sqrt(1e9/2/float64(version.GetCharge())), published.NoiseDeviation, 1e-4)
+	addNoise := func(seed privacy.Seed, factor int64) *query.Report {
+		for i, value := range privacy.SampleNoise(seed, version.GetCharge(), len(published.Sums)) {
+			published.Sums[i] += tensor.FixedWidthFloat(factor*value) / tensor.MaxQuantized
 		}
+		encoded, err := json.Marshal(published)
+		require.NoError(e.T, err)
+		file, err := tensor.UpdateMetadata(response.GetModel(), map[string]string{tensor.QueryResultKey: string(encoded)})
+		require.NoError(e.T, err)
+		report, err := query.ParseReport(file)
+		require.NoError(e.T, err)
+		return report
 	}
-	require.Empty(t, pooled)
+	seed := readNoiseSeed(e, result)
+	require.Equal(e.T, addNoise(seed, 0).ListEstimates(), result.ListEstimates(), "printed estimates differ from those of the published sums")
+	withoutNoise = addNoise(seed, -1)
+	return withoutNoise, addNoise(privacy.Seed{}, 1)
+}
+
+// requireEstimates does not depend on the round's noise, which may withhold a ratio or exceed any multiple of a margin.
+// Half a margin allows for quantization, a clamped loss, and a logit whose sign differs in float32.
+func requireEstimates(e *clustertest.Exchange, pooled map[string]float64, result study.ResultRecord, isPrivate bool) {
+	requireReport := func(report *query.Report, marginCount float64) {
+		remaining := maps.Clone(pooled)
+		for _, estimate := range report.ListEstimates() {
+			if expected, ok := remaining[estimate.Name]; ok {
+				require.NotNil(e.T, estimate.Estimate, estimate.Name)
+				require.Equal(e.T, isPrivate, estimate.Margin > 0, estimate.Name)
+				require.InDelta(e.T, expected, estimate.Value, marginCount*estimate.Margin+1e-6, estimate.Name)
+				delete(remaining, estimate.Name)
+			}
+		}
+		require.Empty(e.T, remaining)
+	}
+	if !isPrivate {
+		requireReport(&result.Report, 0)
+		return
+	}
+	withoutNoise, withFixedNoise := replaceNoise(e, result)
+	requireReport(withoutNoise, 0.5)
+	requireReport(withFixedNoise, 3)
+}
+
+// requireUtility applies the check of 'study create' from which a benchmark cluster is exempt.
+func requireUtility(e *clustertest.Exchange, studyID uint32) {
+	created, err := e.Researcher.GetStudy(e.Context, studyID)
+	require.NoError(e.T, err)
+	initial, err := e.Researcher.GetModel(e.Context, studyID, 0)
+	require.NoError(e.T, err)
+	require.NoError(e.T, studyfile.CheckUtility(created.GetTerms(), created.GetConfig(), initial.GetModel()))
 }
 
 func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
@@ -155,9 +227,13 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 		t.Run(privacy, func(t *testing.T) {
 			t.Parallel()
 			e := clustertest.NewExchange(t, clustertest.StartCluster(t, localcluster.Options{AggregatorCount: 2}))
+			if privacy != "none" {
+				require.NoError(t, clustertest.NewRoleClient(t, e.Cluster, pki.RoleOperator).MarkBenchmarkCluster(e.Context))
+			}
 			runCommand := func(arguments ...string) string { return clustertest.RequireOutput(t, e.Directory, arguments...) }
 			table, rows := generateHeartTable()
 			require.Contains(t, runCommand("study", "create", writeTextFile(t, fmt.Sprintf(heartStudy, privacy))), "age >= 40. Taking part reveals")
+			requireUtility(e, 1)
 			clustertest.RequireFailure(t, "which the model does not read", e.Directory, "study", "statistics", "heart", "--column=id=0:40")
 			devices := clustertest.NewCommand(t, e.Directory, "fleet", "--study=heart", "--subject=id", "--wait", "--data", writeTextFile(t, table))
 			require.NoError(t, devices.Start())
@@ -167,13 +243,13 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			if privacy != "none" {
 				limit = "--max-records=2"
 			}
-			requireEstimates(t, computePooledStatistics(rows), runCompleteQuery(e, 32, "study", "statistics", limit), privacy != "none")
+			requireEstimates(e, computePooledStatistics(rows), runCompleteQuery(e, 32, "study", "statistics", limit), privacy != "none")
 			wideStatistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", "--column=age=0:30000", limit)
 			require.Equal(t, privacy == "none", wideStatistics.Kind == query.KindExactStatistics)
 			clustertest.RequireFailure(t, `discard the means and scales of ["age"]`, e.Directory, "study", "statistics", "heart", "--standardize", "--column=sex")
 			clustertest.RequireFailure(t, "so it has no range", e.Directory, "study", "statistics", "heart", "--column=num=0:4")
 			statistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", limit)
-			requireEstimates(t, computePooledStatistics(selectTrainingRows(rows)), statistics, privacy != "none")
+			requireEstimates(e, computePooledStatistics(selectTrainingRows(rows)), statistics, privacy != "none")
 
 			runCommand("study", "resume", "heart")
 			e.WaitUntil("a version is trained", func() bool {
@@ -184,18 +260,19 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			evaluation := runCompleteQuery(e, 32, "study", "evaluate", limit)
 			modelPath, exportPath := filepath.Join(t.TempDir(), "model"), filepath.Join(t.TempDir(), "export")
 			require.Nil(t, clustertest.RequireJSON[study.ModelRecord](t, e.Directory, "model", "get", "heart", "-o", modelPath).Manifest)
-			requireEstimates(t, computePooledEvaluation(t, modelPath, rows), evaluation, privacy != "none")
+			requireEstimates(e, computePooledEvaluation(t, modelPath, rows, statistics), evaluation, privacy != "none")
 
-			basicEvaluation, pooled := runCompleteQuery(e, 32, "study", "evaluate", "--basic", limit), computePooledEvaluation(t, modelPath, rows)
+			basicEvaluation, pooled := runCompleteQuery(e, 32, "study", "evaluate", "--basic", limit), computePooledEvaluation(t, modelPath, rows, statistics)
 			delete(pooled, "mean_predicted")
-			requireEstimates(t, pooled, basicEvaluation, privacy != "none")
+			requireEstimates(e, pooled, basicEvaluation, privacy != "none")
 			basicStatistics := runCompleteQuery(e, 32, "study", "statistics", "--basic", "--column=age=0:10000", limit)
-			requireEstimates(t, map[string]float64{"age: mean": computePooledStatistics(rows)["age: mean"]}, basicStatistics, privacy != "none")
+			requireEstimates(e, map[string]float64{"age: mean": computePooledStatistics(rows)["age: mean"]}, basicStatistics, privacy != "none")
 			require.Equal(t, []string{query.KindEvaluation, query.KindStatistics}, []string{basicEvaluation.Kind, basicStatistics.Kind})
 
 			clustertest.RequireFailure(t, "must precede training", e.Directory, "study", "statistics", "heart", "--standardize")
 			settings, _, _ := strings.Cut(strings.Replace(fmt.Sprintf(heartStudy, privacy), "name: heart", "name: follow-up", 1), "model:")
 			runCommand("study", "create", writeTextFile(t, fmt.Sprintf("%smodel: {file: %q}", settings, modelPath)))
+			requireUtility(e, 2)
 			clustertest.RequireFailure(t, "initial model is already trained", e.Directory, "study", "statistics", "follow-up", "--standardize", limit)
 			require.Subset(t, clustertest.RequireJSON[[]study.ResultRecord](t, e.Directory, "study", "results", "heart"),
 				[]study.ResultRecord{statistics, evaluation})
