@@ -100,7 +100,7 @@ func (p *Patient) recordGrantColumns(request GrantRequest) {
 func (p *Patient) recordMandateColumns(mandates []Mandate) {
 	for _, mandate := range mandates {
 		var known fieldColumns
-		if p.hasUnrecordedMandates() && mandate.Grant.PreviousPosition == 0 {
+		if p.hasUnrecordedMandates() && p.getEarlierGrantLimit(mandate) == 0 {
 			known = newCompleteColumns()
 		}
 		p.recordDocumentColumns(mandate.Grant.Study, mandate.Terms, known, revocationStorageTimeout/time.Duration(len(mandates)))
@@ -122,15 +122,24 @@ func (p *Patient) hasUnrecordedMandates() bool {
 	return ok && key.HasUnrecordedMandates()
 }
 
+// getEarlierGrantLimit returns an upper bound on the position of the patient's earlier grants for the study, or 0 if there is none.
+// The first grant after a restore has the previous position 0, whatever preceded it.
+func (p *Patient) getEarlierGrantLimit(mandate Mandate) uint64 {
+	if mandate.Grant.PreviousPosition == 0 && len(p.client.cluster.PreviousIDs) > 0 {
+		return mandate.Position
+	}
+	return mandate.Grant.PreviousPosition
+}
+
 // fetchEarlierColumns returns the columns of all terms that a grant before this one can have signed.
-func (p *Patient) fetchEarlierColumns(ctx context.Context, grant *protocol.Grant) (fieldColumns, error) {
-	versions, err := p.client.ListTerms(ctx, grant.Study, MaxAttempts(mandateReadAttemptCount))
+func (p *Patient) fetchEarlierColumns(ctx context.Context, mandate Mandate) (fieldColumns, error) {
+	versions, err := p.client.ListTerms(ctx, mandate.Grant.Study, MaxAttempts(mandateReadAttemptCount))
 	if err != nil {
 		return nil, err
 	}
 	columns := newCompleteColumns()
 	for _, version := range versions {
-		if len(version.GetDocument()) == 0 || version.GetApprovalPosition() > grant.PreviousPosition {
+		if len(version.GetDocument()) == 0 || version.GetApprovalPosition() > p.getEarlierGrantLimit(mandate) {
 			continue
 		}
 		terms, err := protocol.ParseTerms(version.GetDocument())
@@ -144,13 +153,13 @@ func (p *Patient) fetchEarlierColumns(ctx context.Context, grant *protocol.Grant
 
 // completeColumns adds the columns of any unrecorded mandates to t and to its study. It calls the ledger once per study.
 func (s *participantSession[F]) completeColumns(ctx context.Context, t *turn[F], mandate Mandate) error {
-	if s.ReadColumns != nil || !s.Patient.hasUnrecordedMandates() || mandate.Grant.PreviousPosition == 0 ||
+	if s.ReadColumns != nil || !s.Patient.hasUnrecordedMandates() || s.Patient.getEarlierGrantLimit(mandate) == 0 ||
 		len(t.terms.fieldColumns) == 0 || t.terms.signed == nil || t.terms.fieldColumns[completeField] != nil {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, t.deadline)
 	defer cancel()
-	columns, err := s.Patient.fetchEarlierColumns(ctx, mandate.Grant)
+	columns, err := s.Patient.fetchEarlierColumns(ctx, mandate)
 	if err != nil {
 		return fmt.Errorf("read the earlier terms of study %d: %w", t.study, err)
 	}

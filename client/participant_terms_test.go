@@ -319,7 +319,7 @@ func TestLinkedDeviceDoesNotReadARemovedColumnOfAnUnusedMandate(t *testing.T) {
 
 func TestUpgradedLinkedDeviceChecksEarlierTermsOnce(t *testing.T) {
 	t.Parallel()
-	for _, history := range []string{"column removed", "column added", "newly paired", "first grant"} {
+	for _, history := range []string{"column removed", "column added", "newly paired", "first grant", "restored"} {
 		p, path := newTestPhone(t), filepath.Join(t.TempDir(), "device.json")
 		// 1f132b5 writes the same device file, without the pairing if the device is not linked yet.
 		device := identity.Device{FormatVersion: 1, DeviceKey: identity.Key{PrivateKey: p.deviceKey}}
@@ -356,6 +356,15 @@ func TestUpgradedLinkedDeviceChecksEarlierTermsOnce(t *testing.T) {
 			columns = []string{"lead_1", "lead_2", "lead_3"}
 		}
 		current := approveColumns(columns...)
+		if history == "restored" {
+			// The first grant after a restore has the previous position 0.
+			p.mock.runLocked(func() {
+				p.mock.cluster.PreviousIDs = []protocol.ClusterID{protocol.NewID()}
+				clear(p.mock.positions)
+			})
+			p.portal = p.mock.newClient(t, client.Options{}).NewPatient(p.pairing.Patient, p.patientKey)
+			versions[0].ApprovalPosition = 1
+		}
 		grantTerms(current)
 
 		var listCount, readCount atomic.Int64
@@ -389,13 +398,14 @@ func TestUpgradedLinkedDeviceChecksEarlierTermsOnce(t *testing.T) {
 			_, err := participant.Participate(t.Context())
 			return err
 		}
-		if history == "column removed" {
+		hasRemovedColumn := history == "column removed" || history == "restored"
+		if hasRemovedColumn {
 			isUnavailable.Store(true)
 			require.ErrorContains(t, participateInNewProcess(), "earlier terms")
 			isUnavailable.Store(false)
 		}
 		for range 2 {
-			if err := participateInNewProcess(); history == "column removed" {
+			if err := participateInNewProcess(); hasRemovedColumn {
 				require.ErrorContains(t, err, "needs ReadColumns")
 				require.Zero(t, readCount.Load())
 			} else {
@@ -403,7 +413,7 @@ func TestUpgradedLinkedDeviceChecksEarlierTermsOnce(t *testing.T) {
 			}
 			grantTerms(current)
 		}
-		require.Equal(t, map[string]int64{"column removed": 1, "column added": 1}[history], listCount.Load(), history)
+		require.Equal(t, map[string]int64{"column removed": 1, "column added": 1, "restored": 1}[history], listCount.Load(), history)
 	}
 }
 

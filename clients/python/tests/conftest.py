@@ -4,7 +4,7 @@ import random
 import socket
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -129,6 +129,17 @@ def run_cluster(started, aggregator_count=2):
             yield started
         finally:
             process.terminate()
+
+
+def restore_cluster(original, restored, stack):
+    """Run `restored` from a new backup of `original`, until the ExitStack `stack` closes."""
+    original.run_command("backup", backup := original.directory / "backup")
+    ledger, *aggregator = (reserve_address(stack) for _ in range(3))
+    flags = ["--ledger-address", ledger, "--aggregator-address", ",".join(aggregator)]
+    subprocess.check_call([original.binary, "restore", backup, "--cluster", restored.cluster_file.parent, *flags])
+    # The original cluster still has that address.
+    (restored.cluster_file.parent / "portal-address").unlink()
+    stack.enter_context(contextmanager(run_cluster)(restored, 1))
 
 
 @pytest.fixture(scope="session")

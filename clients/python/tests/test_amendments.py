@@ -1,11 +1,14 @@
 import json
+import threading
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
-from conftest import TERMS
+from conftest import TERMS, TIMEOUT_SECONDS, Cluster, restore_cluster
 from test_participant import build_participant, run_round
 
 from fedfence import LinkedPatient, NotEligibleError, NotPermittedError, Participant, Patient, prepare_device_file
+from fedfence.connection import Connection
 from fedfence.keys import compute_fingerprint
 
 CLIENT = SimpleNamespace(fit=lambda parameters, _: (parameters, 1, {}))
@@ -114,3 +117,59 @@ def test_upgraded_linked_device_checks_earlier_terms_once(cluster, patient, tmp_
         else:
             assert run_round(Participant(linked, amended, lambda _: CLIENT, lambda _: None)).weight == 1
     assert first_versions.count(1) == (1 if history.startswith("column") else 0)
+
+
+def write_previous_device_file(path, patient):
+    """Write the device file of 1f132b5, and return the device keys for a grant."""
+    device_keys = [bytes.fromhex(prepare_device_file(path)[:-6])]
+    code = f"01{patient.id.hex()}{compute_fingerprint(patient._identity.patient_key.public_key).hex()}"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"pairing_code": code}))
+    return device_keys
+
+
+def test_upgraded_linked_device_checks_the_terms_from_before_a_restore(own_cluster, tmp_path):
+    patient = own_cluster.enroll_patient(tmp_path / "patient.json")
+    device_keys = write_previous_device_file(path := tmp_path / "device.json", patient)
+
+    def create_amended_study(columns):
+        study = own_cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
+        patient.grant_consent(study, device_keys=device_keys)
+        return amend_terms(own_cluster, study, fields={"x": columns})
+
+    narrowed, widened = create_amended_study(["pulse"]), create_amended_study(["age", "hiv", "pulse"])
+    with ExitStack() as stack:
+        restore_cluster(own_cluster, restored := Cluster(own_cluster.binary, tmp_path / "restored"), stack)
+        patient = Patient(restored.build_client(), patient.path)
+        for study in narrowed, widened:
+            patient.grant_consent(study, device_keys=device_keys)
+        linked = LinkedPatient(restored.build_client(), path)
+        assert [mandate.grant.previous_position for mandate in linked.sync_mandates()] == [0, 0]
+        assert run_round(Participant(linked, widened, lambda _: CLIENT, lambda _: None)).weight == 1
+        with pytest.raises(NotPermittedError, match="needs read_columns"):
+            run_round(Participant(linked, narrowed, pytest.fail, pytest.fail))
+
+
+@pytest.mark.parametrize("procedure", ["ListTerms", "ListDeviceMandates"])
+def test_stop_event_ends_the_retries_of_a_ledger_read(cluster, patient, tmp_path, monkeypatch, procedure):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["pulse"]}})
+    device_keys = write_previous_device_file(path := tmp_path / "device.json", patient)
+    for _ in range(2):
+        patient.grant_consent(study, device_keys=device_keys)
+    linked = LinkedPatient(cluster.build_client(), path)
+    participant = Participant(linked, study, pytest.fail, pytest.fail)
+    stop_event, post_request = threading.Event(), Connection.post_request
+
+    def fail_request(connection, request_path, *arguments):
+        if not request_path.endswith(procedure):
+            return post_request(connection, request_path, *arguments)
+        if stop_event.is_set():
+            pytest.fail(f"{procedure} was retried after stop_event was set")
+        stop_event.set()
+        raise TimeoutError
+
+    monkeypatch.setattr(Connection, "post_request", fail_request)
+    if procedure == "ListDeviceMandates":
+        # A session without stored mandates reads them first.
+        monkeypatch.setattr(linked.mandates_file, "has_state", lambda: False)
+    participant.run_session(timeout_seconds=TIMEOUT_SECONDS, stop_event=stop_event)
+    assert stop_event.is_set()

@@ -2,13 +2,12 @@
 
 import json
 import shutil
-import subprocess
 import threading
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
-from conftest import ROOT, TERMS, TIMEOUT_SECONDS, Cluster, reserve_address, run_cluster, wait_until
+from conftest import ROOT, TERMS, TIMEOUT_SECONDS, Cluster, restore_cluster, run_cluster, wait_until
 from test_participant import build_participant
 
 from fedfence import BudgetExhaustedError, LinkedPatient, Patient, RejectionError, UnavailableError, prepare_device_file
@@ -34,13 +33,7 @@ def clusters(cluster, tmp_path_factory):
         stack.enter_context(contextmanager(run_cluster)(original, 1))
         for name in [*STEPS, "budget"]:
             original.enroll_patient(original.directory / f"{name}.json", "p256")
-        original.run_command("backup", backup := original.directory / "backup")
-        ledger, *aggregator = (reserve_address(stack) for _ in range(3))
-        flags = ["--ledger-address", ledger, "--aggregator-address", ",".join(aggregator)]
-        subprocess.check_call([cluster.binary, "restore", backup, "--cluster", restored.cluster_file.parent, *flags])
-        # The original cluster still has that address.
-        (restored.cluster_file.parent / "portal-address").unlink()
-        stack.enter_context(contextmanager(run_cluster)(restored, 1))
+        restore_cluster(original, restored, stack)
         create_studies(original, "alpha", "beta")
         create_studies(restored, "beta", "alpha", "gamma")
         yield original, restored

@@ -124,8 +124,12 @@ class Client:
         *,
         deadline: float = math.inf,
         retry_budget: float = math.inf,
+        check_cancellation: Callable[[], None] = lambda: None,
     ) -> JsonObject:
-        """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON."""
+        """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON.
+
+        An exception of `check_cancellation` ends the retries of a read.
+        """
         path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
 
         def send_request(connection: Connection) -> JsonObject:
@@ -143,7 +147,9 @@ class Client:
         deadline = min(deadline, time.monotonic() + self.timeout_seconds)
         if procedure in _CONSENT_WRITES:
             return self.ledgers.retry_write(send_request, deadline, check_write)
-        return self.ledgers.retry_request(send_request, deadline, retry_budget=RetryBudget(retry_budget))
+        return self.ledgers.retry_request(
+            send_request, deadline, retry_budget=RetryBudget(retry_budget), check_cancellation=check_cancellation
+        )
 
     def list_studies(self) -> list[Study]:
         studies: list[Study] = []

@@ -56,6 +56,11 @@ def report_unreadable_mandates() -> Iterator[None]:
         raise NoMandateError(f"mandate cannot be read: {error}") from error
 
 
+def build_read_limits(deadline: float, check_cancellation: Callable[[], None]) -> dict[str, Any]:
+    """Return the keyword arguments of Client.call_ledger for a read within a session."""
+    return {"deadline": deadline, "retry_budget": MANDATE_READ_ATTEMPT_COUNT, "check_cancellation": check_cancellation}
+
+
 def start_thread(function: Callable[[], _Result]) -> Future[_Result]:
     """Unlike an executor's thread, this one does not delay the exit of the process."""
     future: Future[_Result] = Future()
@@ -143,16 +148,13 @@ class Contributor:
     def compute_terms_hash(self) -> bytes:
         return self._terms.compute_hash() if self._terms else b""
 
-    def check_refusal_cause(self, mandate: Mandate, needs_mandate_check: bool, deadline: float) -> None:
+    def check_refusal_cause(self, mandate: Mandate, needs_mandate_check: bool, **limits: Any) -> None:
         """Raise a NoMandateError if the ledger shows that the mandate has ended, or that its budget is spent."""
         patient, privacy = self.patient, self._terms.privacy if self._terms else None
         may_be_exhausted = privacy and patient.spending_file.may_be_exhausted(mandate, privacy)
         if not may_be_exhausted and not needs_mandate_check:
             return
-        known_hashes, limits = (
-            [mandate.grant.terms_hash] if mandate.terms else [],
-            {"deadline": deadline, "retry_budget": MANDATE_READ_ATTEMPT_COUNT},
-        )
+        known_hashes = [mandate.grant.terms_hash] if mandate.terms else []
         try:
             response = list_device_mandates(patient.client, patient.id, patient.device_key, known_hashes, **limits)
         except (UnavailableError, RejectionError):
@@ -175,8 +177,8 @@ class Contributor:
         expiry_time = selection.convert_ledger_time(mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS)
         self._expiry_times = {mandate.position: expiry_time}
         if isinstance(self.patient, LinkedPatient) and not self.read_columns:
-            limits = {"deadline": selection.compute_training_deadline(), "retry_budget": MANDATE_READ_ATTEMPT_COUNT}
-            self._signed_columns = self.patient.complete_columns(mandate.grant, self._signed_columns, **limits)
+            limits = build_read_limits(selection.compute_training_deadline(), check_cancellation)
+            self._signed_columns = self.patient.complete_columns(mandate, self._signed_columns, **limits)
         self._check_assignment(mandate, assignment)
         compute_update = self._choose_computation(selection, check_cancellation)
         privacy = self._terms.privacy if self._terms else None
@@ -184,7 +186,7 @@ class Contributor:
         if not privacy:
             update = compute_update()
             return Contribution(self._sign_update(mandate, assignment, update), update)
-        self.patient.spending_file.charge_budget(mandate, privacy)
+        self.patient.spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
         zeros = Update(bytes(2 * assignment.count_clipped_values()))
         watchdog = Watchdog(
             self.patient, mandate, selection, self._sign_update(mandate, assignment, zeros), expiry_time

@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from fedfence.client import Client, Study
 from fedfence.codes import format_device_key, format_pairing_code, parse_pairing_code
@@ -163,7 +164,7 @@ class LinkedPatient(Revoker):
         self.store.apply_update(lambda state: state.record_revocation(mandate.study, receipt.position))
         return receipt
 
-    def sync_mandates(self, **limits: float) -> list[Mandate]:
+    def sync_mandates(self, **limits: Any) -> list[Mandate]:
         """Fetch and store the active mandates that name this device, after checking each against the paired key.
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
@@ -184,26 +185,34 @@ class LinkedPatient(Revoker):
             with suppress(InvalidDataError, OSError):
                 if (mandate := state.get_mandate(study_id)) and (terms := mandate.terms):
                     timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(state.studies)
-                    is_first = self._has_unrecorded_mandates and not mandate.grant.previous_position
+                    is_first = self._has_unrecorded_mandates and not self._get_earlier_grant_limit(mandate)
                     columns = merge_columns(terms.columns, COMPLETE_COLUMNS if is_first else {})
                     self.spending_file.record_signed_columns(study_id, columns, timeout_seconds)
 
-    def complete_columns(self, grant: Grant, columns: FieldColumns, **limits: float) -> FieldColumns:
+    def _get_earlier_grant_limit(self, mandate: Mandate) -> int:
+        """Return an upper bound on the position of the patient's earlier grants for the study, or 0 if there is none.
+
+        The first grant after a restore has the previous position 0, whatever preceded it.
+        """
+        return mandate.grant.previous_position or (mandate.position if self.client.previous_cluster_ids else 0)
+
+    def complete_columns(self, mandate: Mandate, columns: FieldColumns, **limits: Any) -> FieldColumns:
         """Add the columns of all terms that an unrecorded grant can have signed. It calls the ledger once per study."""
         is_complete = not self._has_unrecorded_mandates or COMPLETE_COLUMNS.keys() <= columns.keys()
-        if is_complete or not columns or not grant.previous_position:
+        grant, position_limit = mandate.grant, self._get_earlier_grant_limit(mandate)
+        if is_complete or not columns or not position_limit:
             return columns
         request = {"studyId": grant.study_id, "firstVersion": 1}
         while versions := self.client.call_ledger("StudyService/ListTerms", request, **limits).get("terms"):
             for version in versions:
                 terms = Terms.parse_json(version)
-                if terms and get_integer(version, "approvalPosition") <= grant.previous_position:
+                if terms and get_integer(version, "approvalPosition") <= position_limit:
                     columns = merge_columns(columns, terms.columns)
             request["firstVersion"] = get_integer(versions[-1], "version") + 1
         columns = merge_columns(columns, COMPLETE_COLUMNS)
         return self.spending_file.record_signed_columns(grant.study_id, columns, _COLUMNS_TIMEOUT_SECONDS)
 
-    def _fetch_mandates(self, **limits: float) -> tuple[ConsentState, InvalidDataError | None]:
+    def _fetch_mandates(self, **limits: Any) -> tuple[ConsentState, InvalidDataError | None]:
         """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""
         verified = ConsentState()
 

@@ -14,11 +14,11 @@ from typing import Any
 
 from fedfence.consent import ALL_STUDIES, Mandate
 from fedfence.contributor import (
-    MANDATE_READ_ATTEMPT_COUNT,
     NO_MANDATE_MESSAGE,
     POLL_SECONDS,
     Contribution,
     Contributor,
+    build_read_limits,
     build_timeout_error,
     report_unreadable_mandates,
     start_thread,
@@ -237,7 +237,7 @@ class SessionLoop:
     def _read_mandates(self, deadline: float) -> None:
         try:
             if isinstance(self._patient, LinkedPatient):
-                self._patient.sync_mandates(deadline=deadline, retry_budget=MANDATE_READ_ATTEMPT_COUNT)
+                self._patient.sync_mandates(**build_read_limits(deadline, self._check_stop))
         except (UnavailableError, RejectionError) as error:
             _logger.warning("mandates were not read: %s", error)
             self._schedule.record_read_failure(time.monotonic())
@@ -306,7 +306,8 @@ class SessionLoop:
         assert contributor
         if isinstance(result.answer, FedfenceError):
             if result.needs_budget_check:
-                contributor.check_refusal_cause(mandate, result.needs_mandate_check, self._deadline)
+                limits = build_read_limits(self._deadline, self._check_stop)
+                contributor.check_refusal_cause(mandate, result.needs_mandate_check, **limits)
             raise result.answer
 
         def check_cancellation() -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 from fedfence.cells import get_compared_value
 from fedfence.client import Client
@@ -22,7 +23,7 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 
 
 def list_device_mandates(
-    client: Client, patient_id: bytes, device_key: PrivateKey, known_terms_hashes: Iterable[bytes] = (), **limits: float
+    client: Client, patient_id: bytes, device_key: PrivateKey, known_terms_hashes: Iterable[bytes] = (), **limits: Any
 ) -> JsonObject:
     """The response omits the documents of `known_terms_hashes`. `limits` are those of Client.call_ledger."""
     signature = device_key.sign_message(encode_mandate_request(client.cluster_id, patient_id, device_key.public_key))
@@ -80,14 +81,14 @@ class SpendingFile:
                 spending.evaluated_grant, spending.eligible = grant, result
         return result
 
-    def charge_budget(self, mandate: Mandate, privacy: Privacy) -> None:
+    def charge_budget(self, mandate: Mandate, privacy: Privacy, **limits: Any) -> None:
         """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final."""
         cluster_id = self._client.cluster_id.hex()
         with self._update_spending(mandate) as spending:
             is_restored = spending.spent > 0 and spending.cluster_id != cluster_id
             # Aborted rounds cost nothing, so they must not end the patient's participation.
             needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
-        recorded = self._fetch_recorded_spending(mandate) if needs_ledger_count else 0
+        recorded = self._fetch_recorded_spending(mandate, **limits) if needs_ledger_count else 0
         with self._update_spending(mandate) as spending:
             if is_restored:
                 spending.unrecorded = max(spending.unrecorded, spending.spent - recorded)
@@ -111,8 +112,8 @@ class SpendingFile:
         with self._update_spending(mandate) as spending:
             _check_budget(privacy, recorded + spending.unrecorded)
 
-    def _fetch_recorded_spending(self, mandate: Mandate) -> int:
-        response = list_device_mandates(self._client, self._patient_id, self._device_key)
+    def _fetch_recorded_spending(self, mandate: Mandate, **limits: Any) -> int:
+        response = list_device_mandates(self._client, self._patient_id, self._device_key, **limits)
         if listed := find_listed_mandate(response, mandate.grant.study_id):
             return get_integer(listed, "spent")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
