@@ -50,8 +50,16 @@ type testCluster struct {
 	areDisksReserved [replicaCount]atomic.Bool
 }
 
-func startCluster(t testing.TB, adjustments ...func(*node.Config)) *testCluster {
+func newTestCluster(t testing.TB) *testCluster {
 	c := &testCluster{Cluster: nodetest.NewCluster(t, replicaCount, 1), t: t, ctx: t.Context(), httpClients: make(map[pki.Role]*http.Client)}
+	for _, role := range allRoles {
+		c.httpClients[role] = c.NewHTTPClient(t, role, pki.RoleLedger)
+	}
+	return c
+}
+
+func startCluster(t testing.TB, adjustments ...func(*node.Config)) *testCluster {
+	c := newTestCluster(t)
 	var members []*fedfencev1.Member
 	for _, config := range c.Ledgers {
 		members = append(members, &fedfencev1.Member{Name: config.Name, Address: config.Address})
@@ -63,16 +71,17 @@ func startCluster(t testing.TB, adjustments ...func(*node.Config)) *testCluster 
 		}
 		c.startNode(index, config)
 	}
-	for _, role := range allRoles {
-		c.httpClients[role] = c.NewHTTPClient(t, role, pki.RoleLedger)
-	}
 	for index := range replicaCount {
-		c.waitUntil(func() bool {
-			_, err := c.connectAs("", index).ListStudies(c.ctx, &fedfencev1.ListStudiesRequest{})
-			return err == nil
-		})
+		c.waitUntilServing(index)
 	}
 	return c
+}
+
+func (c *testCluster) waitUntilServing(index int) {
+	c.waitUntil(func() bool {
+		_, err := c.connectAs("", index).ListStudies(c.ctx, &fedfencev1.ListStudiesRequest{})
+		return err == nil
+	})
 }
 
 func (c *testCluster) startNode(index int, config *node.Config) {

@@ -178,11 +178,30 @@ func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Comman
 	if err := s.admitCommands(ctx, command); err != nil {
 		return nil, err
 	}
+	if statemachine.IsStudyCall(command) {
+		if err := s.storeVersionRejection(ctx, command, s.ledger.CheckProposal(command)); err != nil {
+			return nil, err
+		}
+	}
 	results, err := s.proposeCommands(ctx, command)
 	if err != nil {
 		return nil, err
 	}
 	return results[0], nil
+}
+
+// storeVersionRejection makes the rejection of a study command final if its reason is CLUSTER_VERSION. The caller
+// must then check the cluster version again, because it may have risen, and another attempt may have committed first.
+func (s *server) storeVersionRejection(ctx context.Context, command *fedfencev1.Command, rejection *fedfencev1.Rejection) error {
+	// Cluster version 1 stores no rejection.
+	if rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION || s.ledger.GetState().ClusterVersion < 2 {
+		return nil
+	}
+	if _, err := s.proposeAsCaller(ctx, statemachine.NewVersionRejection(command)); err != nil {
+		return err
+	}
+	// awaitBarrier may reuse an earlier barrier of the call.
+	return s.majority.runWhileReachable(ctx, s.replica.ReadBarrier)
 }
 
 // commitAsCaller is proposeAsCaller with a rejection returned as an error.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -22,15 +21,17 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}}
 	s.setCaller(ctx, command)
 	// Validation and the barrier precede staging, so that a request that cannot commit writes no file.
-	if rejection := cmp.Or(statemachine.ValidateCommand(s.cluster, command), s.ledger.CheckProposal(command)); rejection != nil {
+	if rejection := statemachine.ValidateCommand(s.cluster, command); rejection != nil {
 		return nil, newRejectionError(rejection)
 	}
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	if version := s.ledger.GetState().ClusterVersion; version < statemachine.QuotaClusterVersion && tensor.HasNarrowConstants(file) {
-		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION,
-			"initial_model has more than 2^24 values, which needs cluster version %d, but the ledger is at %d", statemachine.QuotaClusterVersion, version)
+	if err := s.storeVersionRejection(ctx, command, s.checkCreationVersion(command, file)); err != nil {
+		return nil, err
+	}
+	if rejection := s.checkCreationVersion(command, file); rejection != nil {
+		return nil, newRejectionError(rejection)
 	}
 	// After any other outcome of the check, the ledger returns the record of the original request, or refuses.
 	if s.ledger.CheckCommand(command).GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {
@@ -56,6 +57,15 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 		return nil, err
 	}
 	return &fedfencev1.CreateStudyResponse{Study: study}, nil
+}
+
+// checkCreationVersion is CheckProposal for a study whose initial model is file.
+func (s studyService) checkCreationVersion(command *fedfencev1.Command, file []byte) *fedfencev1.Rejection {
+	if version := s.ledger.GetState().ClusterVersion; version < statemachine.QuotaClusterVersion && tensor.HasNarrowConstants(file) {
+		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION,
+			"initial_model has more than 2^24 values, which needs cluster version %d, but the ledger is at %d", statemachine.QuotaClusterVersion, version)
+	}
+	return s.ledger.CheckProposal(command)
 }
 
 func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest) (response *fedfencev1.AmendTermsResponse, err error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,6 +106,14 @@ func IsStudyCall(message *fedfencev1.Command) bool {
 	return false
 }
 
+// NewVersionRejection returns a command that cluster version 2 rejects in every state. Its stored rejection stands
+// for that of message, which needs a later version and cannot enter the log. Its encoding must never change.
+func NewVersionRejection(message *fedfencev1.Command) *fedfencev1.Command {
+	return &fedfencev1.Command{RequestId: message.RequestId, Actor: message.Actor, Kind: &fedfencev1.Command_SetStudyState{
+		SetStudyState: &fedfencev1.SetStudyState{StudyId: 0, State: studyPaused, StartTimeMs: math.MaxInt64},
+	}}
+}
+
 // keepCallRejected is keepGrantRejected for a researcher's or a reviewer's command. Otherwise
 // a delayed attempt of a rejected call could, for example, end a later suspension.
 func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejection) (*fedfencev1.Rejection, error) {
@@ -117,6 +126,15 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 	var rowCount uint32
 	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
 		return nil, err
+	}
+	if rejection == nil && t.ClusterVersion >= QuotaClusterVersion {
+		var versionReason uint8
+		if err := t.readRejectionRow(getRejectedCallKey(NewVersionRejection(c.Command)), &versionReason); err != nil {
+			return nil, err
+		}
+		if versionReason != 0 {
+			storedReason = uint8(reasonClusterVersion)
+		}
 	}
 	if c.GetRollback() != nil && rejection == nil && t.ClusterVersion >= QuotaClusterVersion {
 		earlier := proto.CloneOf(c.Command)
