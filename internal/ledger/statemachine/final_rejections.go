@@ -32,7 +32,9 @@ const (
 // not final: the server reports an unknown outcome, and the grant may apply once the cause ends.
 func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Rejection) (*fedfencev1.Rejection, error) {
 	reason := rejection.GetReason()
-	canCauseEnd := reason == reasonStudyNotActive || reason == reasonTermsChanged || reason == reasonNotFound
+	canCauseEnd := reason == reasonStudyNotActive || reason == reasonTermsChanged || reason == reasonNotFound ||
+		// A later write of the patient can get a previous position that no record has yet.
+		reason == reasonGrantConflict && c.grant.PreviousPosition > t.Position && t.ClusterVersion >= QuotaClusterVersion
 	if t.ClusterVersion < signedTermsVersion || !canCauseEnd && (rejection != nil || !t.store.hasRejectedGrant[c.patient]) {
 		return rejection, nil
 	}
@@ -46,7 +48,11 @@ func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Reject
 	case !canCauseEnd && storedReason != 0 && c.grant == nil:
 		return newRejection(reasonNotFound, "this revocation was rejected before study %d existed, which is final: sign a new revocation", c.consentStudy), nil
 	case !canCauseEnd && storedReason != 0:
-		return newRejection(fedfencev1.RejectionReason(storedReason), "this grant for study %d was rejected before, which is final: sign a new grant", c.grant.Study), nil
+		rejection = newRejection(fedfencev1.RejectionReason(storedReason), "this grant for study %d was rejected before, which is final: sign a new grant", c.grant.Study)
+		if rejection.Reason == reasonGrantConflict {
+			rejection.CurrentPosition = c.grant.PreviousPosition
+		}
+		return rejection, nil
 	case !canCauseEnd:
 		return nil, nil
 	case storedReason == 0 && rowCount >= maxRejectedGrantCount:
