@@ -83,8 +83,11 @@ def test_sorted_file_is_given_to_fit_in_the_clients_order():
     numbered = ["layers.2.weight", "layers.2.bias", "layers.10.weight", "layers.10.bias"]
     assert find_order(numbered) == numbered
     assert find_order(["encoder.weight", "decoder.weight"], net=True) == ["encoder.weight", "decoder.weight"]
-    with pytest.raises(InvalidDataError, match="pass tensor_names"):
-        find_order(["encoder.weight", "decoder.weight"])
+    for indexed in [["2", "10"], ["parameter_000000", "parameter_000001"]]:
+        assert find_order(indexed) == indexed
+    for layers in [("encoder", "decoder"), ("up2", "up1"), ("up_2.0", "up_1.0"), ("0.up2", "0.up1"), ("2x", "1x")]:
+        with pytest.raises(InvalidDataError, match="pass tensor_names"):
+            find_order([f"{layer}.weight" for layer in layers])
 
 
 @pytest.mark.parametrize("trained_type", [np.uint64, np.int64])

@@ -13,6 +13,8 @@ from fedfence.errors import TrainingCodeError
 from fedfence.model import ORDER_KEY, Model
 
 _SUFFIX_RANKS = {"weight": -5, "bias": -4, "running_mean": -3, "running_var": -2, "num_batches_tracked": -1}
+# An index of a Sequential, a ModuleList or save_model's list. Other numbers may descend, as in up2 and up1.
+_INDEX_PATTERN = re.compile(r"(?:^parameter_|(?<![^.]))\d+(?![^.])")
 
 
 def find_tensor_order(model: Model, client: Any) -> list[str]:
@@ -28,7 +30,7 @@ def find_tensor_order(model: Model, client: Any) -> list[str]:
 
 
 def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
-    """Layers of equal shapes are ordered by the numbers in their names. Any other choice is ambiguous."""
+    """Layers of equal shapes are ordered by the indexes in their names. Any other choice is ambiguous."""
     layers: dict[str, list[str]] = {}
     for name in sorted(model.tensors, key=lambda name: _SUFFIX_RANKS.get(name.rpartition(".")[2], 0)):
         prefix, _, suffix = name.rpartition(".")
@@ -40,7 +42,7 @@ def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
             for layer, names in layers.items()
             if [model.tensors[name].shape for name in names] == shapes[len(order) : len(order) + len(names)]
         ]
-        if len({re.sub(r"\d+", "0", layer) for layer in candidates}) != 1:
+        if len({_INDEX_PATTERN.sub("0", layer) for layer in candidates}) != 1:
             raise TrainingCodeError(
                 f"array {len(order)} of get_parameters matches the layers {candidates} of the model, expected one: "
                 "pass tensor_names=list(model.state_dict()) to the Participant"
