@@ -26,10 +26,36 @@ type LinkedPatient struct {
 	deviceKey protocol.Signer
 	// syncSlot keeps an older list from replacing a newer one.
 	syncSlot chan struct{}
+	// isUnlinked is set while checkPairingLocked fails. Patient.mutex guards it.
+	isUnlinked bool
+}
+
+// ErrDeviceUnlinked means that the device file is unreadable, or no longer has the patient and the key of a LinkedPatient.
+var ErrDeviceUnlinked = errors.New("the device is no longer linked to this patient")
+
+// checkPairingLocked cancels all turns if it returns ErrDeviceUnlinked. It keeps the state, which revocations need.
+func (l *LinkedPatient) checkPairingLocked() (err error) {
+	if key, ok := l.deviceKey.(interface {
+		CheckPairing(protocol.PatientID) error
+	}); ok {
+		err = key.CheckPairing(l.pairing.Patient)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrDeviceUnlinked, err)
+		for _, watcher := range l.Patient.watchers {
+			watcher.cancel(err)
+		}
+		if !l.isUnlinked {
+			l.Patient.announceChangeLocked()
+		}
+	}
+	l.isUnlinked = err != nil
+	return err
 }
 
 // NewLinkedPatient returns the patient of a pairing code, with the mandates that the device has stored.
-// If the device has an identity.Device, pass its DeviceKey, which tells whether an earlier release paired it.
+// If the device has an identity.Device, pass its DeviceKey, which tells whether an earlier release paired it,
+// and whether it is still linked to the patient.
 func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.Signer) *LinkedPatient {
 	l := &LinkedPatient{Patient: c.NewPatient(pairing.Patient, absentKey{}), pairing: pairing, deviceKey: deviceKey, syncSlot: make(chan struct{}, 1)}
 	l.Patient.linked = l

@@ -98,7 +98,7 @@ func (p *Participant[F]) RunSession(ctx context.Context) (next time.Time, err er
 	return p.runSession(ctx, untilIdle, p.OnOutcome)
 }
 
-// Run is one endless session, for a device that is always on. It returns the cause of ctx's end, or ErrPairingMismatch.
+// Run is one endless session, for a device that is always on. It returns the cause of ctx's end, ErrPairingMismatch or ErrDeviceUnlinked.
 // Without AllStudies, it also returns ErrNoMandate, ErrMandateExpired, ErrNotEligible or ErrBudgetExhausted.
 // An error within a round only skips it. If the patient replaces a mandate, Run continues under the new one.
 func (p *Participant[F]) Run(ctx context.Context) error {

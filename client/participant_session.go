@@ -131,6 +131,9 @@ func (s *participantSession[F]) runLoop() error {
 		// A task that ends after this line also wakes the loop.
 		isIdle := s.taskCount.Load() == 0
 		state, changed, err := s.Patient.watchState()
+		if errors.Is(err, ErrDeviceUnlinked) {
+			s.finishRevocations()
+		}
 		if err != nil {
 			return err
 		}
@@ -194,6 +197,18 @@ func (s *participantSession[F]) startRevocations() (isStarted bool) {
 		s.reportError(err)
 	})
 	return true
+}
+
+// finishRevocations sends the pending revocations of an unlinked patient, which the next patient's sessions do not send.
+// With untilCanceled, it repeats until none is pending.
+func (s *participantSession[F]) finishRevocations() {
+	for delay := time.Duration(0); ; delay = localRetryInterval {
+		s.tasks.Wait()
+		if !s.Patient.GetState().IsRevocationPending(protocol.AllStudies) || delay > 0 && s.mode != untilCanceled || timeutil.Sleep(s.ctx, delay) != nil {
+			return
+		}
+		s.startRevocations()
+	}
 }
 
 func (s *participantSession[F]) saveState() error {

@@ -110,6 +110,11 @@ func (p *Patient) reloadStateLocked() error {
 		!slices.EqualFunc(previous.listMandates(), p.state.listMandates(), func(a, b Mandate) bool { return a.Position == b.Position }) {
 		p.announceChangeLocked()
 	}
+	if p.linked != nil {
+		if err := p.linked.checkPairingLocked(); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(listErr, loadErr, p.revocations.reportDamage(slices.DeleteFunc(damagedNonces, p.state.hasRevocation))); err != nil {
 		return fmt.Errorf("load patient state: %w", err)
 	}

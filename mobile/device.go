@@ -35,6 +35,21 @@ type pairingFile struct {
 	DeviceKey string `json:"device_key"`
 }
 
+// pairedKey lets a client.LinkedPatient detect that another Device has rewritten the pairingFile at path.
+type pairedKey struct {
+	*keystoreKey
+	path string
+}
+
+func (k pairedKey) CheckPairing(patient protocol.PatientID) error {
+	var stored pairingFile
+	err := jsonfile.ReadValue(k.path, pairingFormatVersion, &stored)
+	if err == nil && (stored.Pairing.Patient != patient || stored.DeviceKey != protocol.FormatDeviceKey(k.publicKey)) {
+		return fmt.Errorf("%s has another pairing_code or device_key: call OpenDevice again", k.path)
+	}
+	return err
+}
+
 type linkedPatient struct {
 	*client.LinkedPatient
 	id protocol.PatientID
@@ -83,7 +98,7 @@ func OpenDevice(clusterJSON, stateDirectory string, signer Signer, source Record
 }
 
 func (d *Device) adoptPairing(pairing protocol.Pairing) {
-	patient := d.exchange.NewLinkedPatient(pairing, d.key)
+	patient := d.exchange.NewLinkedPatient(pairing, pairedKey{d.key, d.path})
 	patient.Patient.PersistAt(d.path)
 	d.patient.Store(&linkedPatient{patient, pairing.Patient})
 }

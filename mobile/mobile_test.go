@@ -148,6 +148,16 @@ func TestSessionWithoutATrainerSkipsAnOwnModel(t *testing.T) {
 	}
 }
 
+func TestSessionFailsAfterAnotherProcessLinksAnotherPatient(t *testing.T) {
+	_, startApp := startLinkedDevice(t, "terms: {purpose: research, currency: USD, description: Text.}\nmodel: {architecture: mlp, preset: ecg_beats}", newFixedSource(1))
+	staleDevice, device := startApp(), startApp()
+	require.NoError(t, device.LinkPatient(protocol.Pairing{Patient: protocol.NewID()}.FormatCode()))
+	_, err := staleDevice.NewSession(10_000).Run()
+	require.ErrorIs(t, err, client.ErrDeviceUnlinked)
+	_, err = device.NewSession(1000).Run()
+	require.NoError(t, err)
+}
+
 func TestSignerMustMatchItsP256Key(t *testing.T) {
 	_, err := newKeystoreKey(newTestSigner(t, elliptic.P384()))
 	require.ErrorContains(t, err, "not a P-256 key")

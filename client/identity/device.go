@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -42,6 +43,12 @@ func LoadDevice(path string) (*Device, error) {
 		return nil, fmt.Errorf("%s is not a device file: expected device_format_version %d and a device_key", path, deviceFormatVersion)
 	}
 	device.DeviceKey.hasUnrecordedMandates = device.Pairing != nil && !device.RecordsColumns
+	if device.Pairing != nil {
+		device.DeviceKey.pairedPatient = device.Pairing.Patient
+		if device.DeviceKey.devicePath, err = filepath.Abs(path); err != nil {
+			return nil, fmt.Errorf("resolve device file path: %w", err)
+		}
+	}
 	return device, nil
 }
 

@@ -13,6 +13,21 @@ import (
 type Key struct {
 	*protocol.PrivateKey
 	hasUnrecordedMandates bool
+	// devicePath and pairedPatient are set for the key of a linked device file.
+	devicePath    string
+	pairedPatient protocol.PatientID
+}
+
+// CheckPairing returns an error if the key was loaded from a device file that linked it to patient, and that no longer does.
+func (k Key) CheckPairing(patient protocol.PatientID) error {
+	if k.devicePath == "" || k.pairedPatient != patient {
+		return nil
+	}
+	stored, err := LoadDevice(k.devicePath)
+	if err == nil && (stored.DeviceKey.pairedPatient != patient || stored.DeviceKey.Seed() != k.Seed()) {
+		return fmt.Errorf("%s has another pairing_code or device_key", k.devicePath)
+	}
+	return err
 }
 
 // HasUnrecordedMandates reports whether the key is that of a device file which was paired by a release without FILE.columns.

@@ -14,7 +14,14 @@ from fedfence.columns_file import COMPLETE_COLUMNS, FieldColumns, merge_columns
 from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
 from fedfence.consent_state import ConsentState, StudyConsent
 from fedfence.encoding import JsonObject, decode_base64, get_integer
-from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, report_malformed
+from fedfence.errors import (
+    FedfenceError,
+    InvalidDataError,
+    NoMandateError,
+    RejectionError,
+    UnavailableError,
+    report_malformed,
+)
 from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
 from fedfence.mandates_file import MandatesFile
@@ -73,6 +80,7 @@ class LinkedPatient(Revoker):
         self.path = Path(device_file).resolve()
         with report_malformed(f"device file {device_file}"):
             content = read_json_file(self.path, _VERSION_KEY)
+            self._device_key_text = content["device_key"]
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = pairing = parse_pairing_code(content["pairing_code"])
         self._has_unrecorded_mandates = not content.get(_RECORDS_COLUMNS_KEY)
@@ -91,6 +99,23 @@ class LinkedPatient(Revoker):
             # A device whose mandates were lost or ended by a restore must still be able to revoke offline.
             with suppress(*[UnavailableError] if self.mandates_file.path.exists() else []):
                 self.sync_mandates()
+
+    def find_pairing_error(self) -> NoMandateError | None:
+        """Return an error if the device file is unreadable, or no longer has this patient and this device key."""
+        try:
+            with report_malformed(f"device file {self.path}"):
+                content = read_json_file(self.path, _VERSION_KEY)
+                has_same_key = content["device_key"] == self._device_key_text
+                if has_same_key and parse_pairing_code(content["pairing_code"])[0] == self.id:
+                    return None
+            cause = f"{self.path} has another pairing_code or device_key"
+        except (OSError, InvalidDataError) as error:
+            cause = str(error)
+        return NoMandateError(f"device is no longer linked to this patient: {cause}")
+
+    def list_mandates(self) -> list[Mandate]:
+        """Return none while find_pairing_error returns an error. The stored mandates remain, for revocations."""
+        return [] if self.find_pairing_error() else super().list_mandates()
 
     def find_study_id(self, study: Study | str | int) -> int:
         """Ask the ledger only about a name that the device has not looked up before."""

@@ -264,6 +264,9 @@ class SessionLoop:
 
         with report_unreadable_mandates():
             mandates = self._patient.list_mandates()
+            if not mandates and self._awaits_final_revocations():
+                self._session.adopt_memberships({})
+                return
         for mandate in mandates:
             self._schedule.grant_position = max(self._schedule.grant_position, mandate.position)
             names_device = self._patient.device_key.public_key in mandate.grant.device_keys
@@ -279,6 +282,13 @@ class SessionLoop:
         if not memberships and not self._is_group:
             raise NoMandateError(NO_MANDATE_MESSAGE)
         self._session.adopt_memberships(memberships)
+
+    def _awaits_final_revocations(self) -> bool:
+        """Raise the error of an unlinked patient, but only once no revocation is pending: no later session sends it."""
+        error = self._patient.find_pairing_error() if isinstance(self._patient, LinkedPatient) else None
+        if error and not self._patient.has_pending_revocations():
+            raise error
+        return error is not None
 
     def _handle_errors(self, mandate: Mandate, run_action: Callable[[], None]) -> None:
         study_id = mandate.grant.study_id

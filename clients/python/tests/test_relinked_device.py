@@ -1,0 +1,64 @@
+"""Participants whose device file changes while they run."""
+
+import threading
+
+import pytest
+from conftest import TIMEOUT_SECONDS
+from test_participant import run_round
+from test_patient import expect_lost_message, list_states
+from test_revocations import linked  # noqa: F401
+
+from fedfence import NoMandateError, Participant, ParticipantGroup, UnavailableError, prepare_device_file
+from fedfence.contributor import start_thread
+
+
+@pytest.fixture
+def device(linked):  # noqa: F811
+    linked.sync_mandates()
+    return linked
+
+
+def link_other_patient(device):
+    prepare_device_file(device.path, pairing_code="01" + "ab" * len(device.id) + device._key_fingerprint.hex())
+
+
+def delete_device_file(device):
+    device.path.unlink(missing_ok=True)
+
+
+def replace_device_key(device):
+    delete_device_file(device)
+    prepare_device_file(device.path, pairing_code="01" + device.id.hex() + device._key_fingerprint.hex())
+
+
+@pytest.mark.parametrize("change_file", [link_other_patient, delete_device_file, replace_device_key])
+def test_turn_ends_when_the_device_is_unlinked(study, device, change_file):
+    participant = Participant(device, study, lambda _: pytest.fail("training started"), lambda _: change_file(device))
+    with pytest.raises(NoMandateError):
+        run_round(participant)
+    with pytest.raises(NoMandateError, match="no longer linked"):
+        ParticipantGroup(device, [participant]).run_session()
+
+
+def test_new_pairing_with_the_same_patient_keeps_the_mandates(device):
+    prepare_device_file(device.path, pairing_code="01" + device.id.hex() + "ab" * len(device._key_fingerprint))
+    assert len(device.list_mandates()) == 1
+
+
+def test_unlinked_device_retries_its_pending_revocation_and_stops(patient, device, monkeypatch):
+    link_other_patient(device)
+    with expect_lost_message(device.client, is_delivered=False):
+        device.revoke_mandates()
+
+    def fail_first_attempt():
+        monkeypatch.undo()
+        raise UnavailableError("offline")
+
+    monkeypatch.setattr(device, "resend_revocations", fail_first_attempt)
+    stop_event = threading.Event()
+    try:
+        with pytest.raises(NoMandateError, match="no longer linked"):
+            start_thread(lambda: ParticipantGroup(device, []).run_rounds(stop_event=stop_event)).result(TIMEOUT_SECONDS)
+    finally:
+        stop_event.set()
+    assert list_states(patient) == ["revoked"]
