@@ -22,7 +22,9 @@ const (
 )
 
 type ListMissingHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first models of blocks whose segments the caller has lost.
+	ModelBlocks   []*LostModel `protobuf:"bytes,1,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,14 +59,23 @@ func (*ListMissingHistoryRequest) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_history_service_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *ListMissingHistoryRequest) GetModelBlocks() []*LostModel {
+	if x != nil {
+		return x.ModelBlocks
+	}
+	return nil
+}
+
 type ListMissingHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first 8 bytes of the SHA-256 of each segment that the replica has yet to fetch, big-endian.
 	SegmentHashPrefixes []uint64 `protobuf:"fixed64,1,rep,packed,name=segment_hash_prefixes,json=segmentHashPrefixes,proto3" json:"segment_hash_prefixes,omitempty"`
 	// For each study ID, the version from which the replica may lack model files.
 	FirstMissingVersions map[uint32]uint64 `protobuf:"bytes,2,rep,name=first_missing_versions,json=firstMissingVersions,proto3" json:"first_missing_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For each of model_blocks, bit i is set if the replica has a file for the block's model i.
+	FileMasks     []uint64 `protobuf:"fixed64,3,rep,packed,name=file_masks,json=fileMasks,proto3" json:"file_masks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMissingHistoryResponse) Reset() {
@@ -107,6 +118,13 @@ func (x *ListMissingHistoryResponse) GetSegmentHashPrefixes() []uint64 {
 func (x *ListMissingHistoryResponse) GetFirstMissingVersions() map[uint32]uint64 {
 	if x != nil {
 		return x.FirstMissingVersions
+	}
+	return nil
+}
+
+func (x *ListMissingHistoryResponse) GetFileMasks() []uint64 {
+	if x != nil {
+		return x.FileMasks
 	}
 	return nil
 }
@@ -534,11 +552,14 @@ var File_fedfence_v1_history_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_history_service_proto_rawDesc = "" +
 	"\n" +
-	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a\"fedfence/v1/operator_service.proto\x1a\x18fedfence/v1/record.proto\"\x1b\n" +
-	"\x19ListMissingHistoryRequest\"\x92\x02\n" +
+	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a\"fedfence/v1/operator_service.proto\x1a\x18fedfence/v1/record.proto\"V\n" +
+	"\x19ListMissingHistoryRequest\x129\n" +
+	"\fmodel_blocks\x18\x01 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\"\xb1\x02\n" +
 	"\x1aListMissingHistoryResponse\x122\n" +
 	"\x15segment_hash_prefixes\x18\x01 \x03(\x06R\x13segmentHashPrefixes\x12w\n" +
-	"\x16first_missing_versions\x18\x02 \x03(\v2A.fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntryR\x14firstMissingVersions\x1aG\n" +
+	"\x16first_missing_versions\x18\x02 \x03(\v2A.fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntryR\x14firstMissingVersions\x12\x1d\n" +
+	"\n" +
+	"file_masks\x18\x03 \x03(\x06R\tfileMasks\x1aG\n" +
 	"\x19FirstMissingVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"s\n" +
@@ -604,28 +625,29 @@ var file_fedfence_v1_history_service_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),              // 14: fedfence.v1.ReplicaStatus
 }
 var file_fedfence_v1_history_service_proto_depIdxs = []int32{
-	11, // 0: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
-	12, // 1: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
-	2,  // 2: fedfence.v1.ListLostHistoryResponse.segments:type_name -> fedfence.v1.LostSegment
-	12, // 3: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
-	12, // 4: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
-	13, // 5: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
-	14, // 6: fedfence.v1.CheckHistoryResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	0,  // 7: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
-	3,  // 8: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
-	5,  // 9: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
-	9,  // 10: fedfence.v1.HistoryService.CheckHistory:input_type -> fedfence.v1.CheckHistoryRequest
-	7,  // 11: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
-	1,  // 12: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
-	4,  // 13: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
-	6,  // 14: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
-	10, // 15: fedfence.v1.HistoryService.CheckHistory:output_type -> fedfence.v1.CheckHistoryResponse
-	8,  // 16: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 0: fedfence.v1.ListMissingHistoryRequest.model_blocks:type_name -> fedfence.v1.LostModel
+	11, // 1: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
+	12, // 2: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
+	2,  // 3: fedfence.v1.ListLostHistoryResponse.segments:type_name -> fedfence.v1.LostSegment
+	12, // 4: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
+	12, // 5: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
+	13, // 6: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
+	14, // 7: fedfence.v1.CheckHistoryResponse.status:type_name -> fedfence.v1.ReplicaStatus
+	0,  // 8: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
+	3,  // 9: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
+	5,  // 10: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
+	9,  // 11: fedfence.v1.HistoryService.CheckHistory:input_type -> fedfence.v1.CheckHistoryRequest
+	7,  // 12: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
+	1,  // 13: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
+	4,  // 14: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
+	6,  // 15: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
+	10, // 16: fedfence.v1.HistoryService.CheckHistory:output_type -> fedfence.v1.CheckHistoryResponse
+	8,  // 17: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_history_service_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -82,6 +83,8 @@ type Database struct {
 	*pebble.DB
 	catalog
 	segments *segment.Store
+	// stubSearches maps the pageID of a segment of manifests to its *stubSearch.
+	stubSearches sync.Map
 }
 
 // LoadDatabase returns db with its archived rows, also after an error, so that the caller can close it.

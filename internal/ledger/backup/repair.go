@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
+
+const fileCheckTimeout = 2 * time.Minute
 
 // RepairCounts are numbers of segments and models.
 type RepairCounts struct {
@@ -25,23 +29,55 @@ type repairer struct {
 	*Manifest
 	*LostHistory
 	directory     string
-	repairedCount int
+	repairedItems map[statemachine.HistoryItem]bool
+	// recipients has the names of the replicas that repairItem has sent data to.
+	recipients map[string]bool
 }
 
 // RepairCluster gives the members of a running cluster the history that they
 // report as lost, from the backup in directory.
 func RepairCluster(ctx context.Context, directory string, operator *client.Client, startStage StartStage) (counts RepairCounts, err error) {
-	r := &repairer{directory: directory}
+	r := &repairer{directory: directory, repairedItems: make(map[statemachine.HistoryItem]bool), recipients: make(map[string]bool)}
 	if r.Manifest, err = LoadManifest(directory); err != nil {
 		return counts, err
 	}
-	if r.LostHistory, err = ListLostHistory(ctx, operator); len(r.reporters) > 0 {
-		err = errors.Join(err, r.repairModels(ctx, startStage))
+	// The first pass may repair the only segments that list further lost models.
+	for range 2 {
+		if r.LostHistory, err = ListLostHistory(ctx, operator); len(r.reporters) > 0 {
+			err = errors.Join(err, r.repairModels(ctx, startStage))
+		}
+		clear(r.recipients) // A repaired model reveals no other loss.
+		if len(r.reporters) > 0 && len(r.segmentTimes) > 0 {
+			err = errors.Join(err, r.repairStateSegments(ctx, startStage))
+		}
+		if err == nil {
+			err = r.awaitFileChecks(ctx)
+		}
+		if err != nil || len(r.recipients) == 0 {
+			break
+		}
 	}
-	if len(r.reporters) > 0 && len(r.segmentTimes) > 0 {
-		err = errors.Join(err, r.repairStateSegments(ctx, startStage))
+	return RepairCounts{len(r.repairedItems), len(r.reporters)}, err
+}
+
+// awaitFileChecks returns once each of r.recipients has checked its files, and lacks only lost history.
+func (r *repairer) awaitFileChecks(ctx context.Context) error {
+	deadline := time.Now().Add(fileCheckTimeout)
+	for name := range r.recipients {
+		for { // Each call waits at the replica.
+			status, err := r.operator.CheckHistory(ctx, name, time.Time{}, client.MaxAttempts(maxAttemptCount))
+			if err != nil {
+				return fmt.Errorf("check the history of %s after its repair: %w", name, err)
+			}
+			if archive.HasAllHistory(status) {
+				break
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s is still checking or copying history %v after its repair: repeat the command if 'fedfence status' reports further losses", name, fileCheckTimeout)
+			}
+		}
 	}
-	return RepairCounts{r.repairedCount, len(r.reporters)}, err
+	return nil
 }
 
 // repairItem does nothing unless item is lost and readContent succeeds.
@@ -63,9 +99,10 @@ func (r *repairer) repairItem(ctx context.Context, item statemachine.HistoryItem
 		if err := r.operator.RepairHistory(ctx, name, request, client.MaxAttempts(maxAttemptCount)); err != nil {
 			return fmt.Errorf("repair %s: %w", name, err)
 		}
+		r.recipients[name] = true
 	}
 	delete(r.reporters, item)
-	r.repairedCount++
+	r.repairedItems[item] = true
 	return nil
 }
 

@@ -164,16 +164,25 @@ func listSnapshotModels(directory string, state *statemachine.Ledger) (models []
 			return err
 		})
 	}
+	var blocks []versionKey
 	// A segment of manifests has the records of its versions, also if the segment of their positions is lost.
 	for _, study := range state.ListStudies() {
 		for last := uint64(auditindex.BlockSize); err == nil && last <= study.GetHeadVersion(); last += auditindex.BlockSize {
-			if lacksRow[versionKey{study.GetId(), last}] {
+			if key := (versionKey{study.GetId(), last}); lacksRow[key] {
+				blocks = append(blocks, key)
 				err = addRecordedModels(func() ([]*fedfencev1.Record, error) { return state.ReadVersionRecords(study.GetId(), last) })
 			}
 		}
 	}
 	for position := uint64(1); err == nil && len(lacksRow) > 0 && position <= state.GetState().Position; position++ {
 		err = addRecordedModels(func() ([]*fedfencev1.Record, error) { return state.ListRecords(position-1, position, bufferBytes) })
+	}
+	// ListRecords has imported every segment of records, but fails for a record whose manifest is lost.
+	for ; err == nil && len(lacksRow) > 0 && len(blocks) > 0; blocks = blocks[1:] {
+		err = addRecordedModels(func() ([]*fedfencev1.Record, error) {
+			records, _, err := state.SearchVersionStubs(blocks[0].studyID, blocks[0].version)
+			return records, err
+		})
 	}
 	return models, err
 }

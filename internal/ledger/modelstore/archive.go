@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
@@ -28,6 +29,7 @@ type Archive interface {
 	ArchiveModels(studyID uint32, firstVersion uint64, models *[auditindex.BlockSize][]byte, publishTimeMs int64) error
 	ReadArchivedModel(studyID uint32, version uint64) ([]byte, error)
 	ReadVersionRecords(studyID uint32, version uint64) ([]*fedfencev1.Record, error)
+	SearchVersionStubs(studyID uint32, version uint64) ([]*fedfencev1.Record, []*segment.MissingError, error)
 	FlushEntries(ctx context.Context) (uint64, error)
 }
 
@@ -154,6 +156,9 @@ func (s *Store) archiveBlock(study *fedfencev1.Study, firstVersion uint64) (path
 	models, err := s.listCommittedModels(study, firstVersion, auditindex.BlockSize)
 	if err != nil || len(models) < auditindex.BlockSize {
 		return nil, cmp.Or(err, ErrNotCommitted)
+	}
+	if s.isArchived(models[0]) && slices.ContainsFunc(models, s.lacksFile) {
+		err = ErrMissing // Otherwise each pass would read the files of SalvageModels.
 	}
 	var contents [auditindex.BlockSize][]byte
 	for i := 0; i < len(models) && err == nil; i++ {

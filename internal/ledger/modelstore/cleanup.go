@@ -69,6 +69,9 @@ func (s *Store) cleanRounds(studyID uint32, first, last uint64) (isComplete bool
 			return false, nil
 		}
 		published, err := s.getPublishedModel(studyID, round)
+		if s.isLostSegmentError(err) {
+			return false, nil // The file may be a published model, and later rounds must be cleaned.
+		}
 		if published.version != nil && strings.HasSuffix(name, derivationSuffix) {
 			if isStored, err := s.ensureStored(published); !isStored {
 				isComplete = false

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -120,10 +121,19 @@ func (s *Store) getUploadableModel(studyID uint32, number uint64) (committedMode
 // listRecordedModels returns the models of count versions of one archived block, from their records instead of their rows.
 func (s *Store) listRecordedModels(study *fedfencev1.Study, firstNumber uint64, count int) (models []committedModel, _ error) {
 	records, err := s.config.Archive.ReadVersionRecords(study.GetId(), firstNumber)
+	var missing []*segment.MissingError
+	if s.isLostSegmentError(err) {
+		records, missing, err = s.config.Archive.SearchVersionStubs(study.GetId(), firstNumber)
+	}
 	if err != nil {
 		return nil, err
 	}
 	for offset, record := range records[(firstNumber-1)%auditindex.BlockSize:][:count] {
+		if record == nil {
+			// The record is lost only if each segment that may have it is.
+			index := slices.IndexFunc(missing, func(err *segment.MissingError) bool { return !s.isLostSegmentError(err) })
+			return nil, missing[max(index, 0)]
+		}
 		publish := record.GetCommand().GetPublish()
 		version := &fedfencev1.Version{
 			StudyId: study.GetId(), Number: firstNumber + uint64(offset), Round: publish.GetRound(), ModelHash: publish.GetModelHash(), PublishTimeMs: record.GetTimeMs(),

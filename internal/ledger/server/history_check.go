@@ -29,11 +29,18 @@ const (
 	lostReadTimeout = time.Second
 )
 
-// fileChecks schedules the checks of the history's files: one after the start, and one for each later request.
+// fileChecks schedules the checks of the history's files: one after the start, one for each later
+// request, and one after the repair of a lost segment that lists models.
 type fileChecks struct {
 	mutex sync.Mutex
 	// checkedTime is the beginning of the last complete check.
 	requestedTime, checkedTime time.Time
+	// lostSegments has the Hash of each lost segment without which the model store has proceeded.
+	lostSegments sync.Map
+	// repairTime is when one of those was last found repaired. A check that began earlier does not count.
+	repairTime time.Time
+	// salvagedSegments has the Reference of each lost segment for which no peer had a model file that this replica lacked.
+	salvagedSegments sync.Map
 	// hasCheckedListableFiles is set after a check that was complete, except for the models that only an unreadable segment lists.
 	hasCheckedListableFiles atomic.Bool
 }
@@ -42,10 +49,35 @@ type fileChecks struct {
 func (c *fileChecks) requestCheck(minTime time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.repairTime.After(minTime) {
+		minTime = c.repairTime
+	}
 	if minTime.After(c.requestedTime) {
 		c.requestedTime = minTime
 	}
 	return c.checkedTime.After(minTime)
+}
+
+// expireAfterRepairs makes a check due if one of lostSegments has a local copy again.
+func (c *fileChecks) expireAfterRepairs(hasSegment func(segment.Hash) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for hash := range c.lostSegments.Range {
+		if hasSegment(hash.(segment.Hash)) {
+			c.lostSegments.Delete(hash)
+			c.repairTime = time.Now()
+			c.requestedTime = c.repairTime
+		}
+	}
+}
+
+// trackSegmentLoss reports whether a segment is lost. If so, its repair expires the last check of the files.
+func (s *server) trackSegmentLoss(reference segment.Reference) bool {
+	isLost := s.segments.IsLost(reference)
+	if isLost {
+		s.fileChecks.lostSegments.Store(reference.Hash, true)
+	}
+	return isLost
 }
 
 // runIfDue has one caller at a time.
@@ -69,6 +101,7 @@ func (s *server) checkFiles(ctx context.Context) error {
 	if !s.replica.IsServing() {
 		return errRecovering
 	}
+	s.fileChecks.expireAfterRepairs(s.ledger.GetSegmentStore().HasSegment)
 	return s.fileChecks.runIfDue(func() error {
 		s.segments.CheckFiles(s.listSegments(), maxCheckedBytes)
 		if protocol.IsGateway(s.name) {
@@ -86,6 +119,8 @@ func (s *server) checkFiles(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(err, timeutil.Sleep(ctx, maintenanceInterval))
 		}
+		// salvageNewLosses repeats a failed copy. The last answer of a peer that is down stands.
+		_ = s.salvageSegments(ctx, s.isSalvageable, lostReadTimeout)
 		return nil
 	})
 }

@@ -32,10 +32,21 @@ type historyService struct{ *server }
 
 func getHashPrefix(hash segment.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-func (s historyService) ListMissingHistory(context.Context, *fedfencev1.ListMissingHistoryRequest) (*fedfencev1.ListMissingHistoryResponse, error) {
+func (s historyService) ListMissingHistory(_ context.Context, request *fedfencev1.ListMissingHistoryRequest) (*fedfencev1.ListMissingHistoryResponse, error) {
 	response := &fedfencev1.ListMissingHistoryResponse{FirstMissingVersions: s.models.ListBacklogs()}
 	for _, reference := range s.segments.ListMissing(s.listSegments()) {
 		response.SegmentHashPrefixes = append(response.SegmentHashPrefixes, getHashPrefix(reference.Hash))
+	}
+	for _, first := range request.GetModelBlocks() {
+		// A replica that lost only its database has files whose versions it has yet to apply.
+		if !s.replica.IsServing() {
+			return nil, errRecovering
+		}
+		mask, err := s.models.GetFileMask(first.GetStudyId(), first.GetVersion())
+		if err != nil {
+			return nil, err
+		}
+		response.FileMasks = append(response.FileMasks, mask)
 	}
 	return response, nil
 }
@@ -49,14 +60,18 @@ func (s *server) newHistoryClient(member *fedfencev1.Member) fedfencev1connect.H
 
 // surveyPeers returns what each other replica lacks, or nil for one that does not answer.
 func (s *server) surveyPeers(ctx context.Context) []*fedfencev1.ListMissingHistoryResponse {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	return s.sendSurvey(ctx, &fedfencev1.ListMissingHistoryRequest{}, surveyTimeout)
+}
+
+func (s *server) sendSurvey(ctx context.Context, request *fedfencev1.ListMissingHistoryRequest, timeout time.Duration) []*fedfencev1.ListMissingHistoryResponse {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	members := s.listOtherReplicas()
 	responses := make([]*fedfencev1.ListMissingHistoryResponse, len(members))
 	var calls sync.WaitGroup
 	for i, member := range members {
 		calls.Go(func() {
-			responses[i], _ = s.newHistoryClient(member).ListMissingHistory(ctx, &fedfencev1.ListMissingHistoryRequest{})
+			responses[i], _ = s.newHistoryClient(member).ListMissingHistory(ctx, request)
 		})
 	}
 	calls.Wait()
@@ -115,6 +130,7 @@ func (s *server) describeHistory(status *fedfencev1.ReplicaStatus) *fedfencev1.R
 
 // describeHistoryThrough counts the models through the heads of studies, and needs a check of the files after minCheckTime.
 func (s *server) describeHistoryThrough(status *fedfencev1.ReplicaStatus, studies []*fedfencev1.Study, minCheckTime time.Time) *fedfencev1.ReplicaStatus {
+	s.fileChecks.expireAfterRepairs(s.ledger.GetSegmentStore().HasSegment)
 	status.FilesUnchecked = !s.fileChecks.requestCheck(minCheckTime) // The counts must follow the check.
 	state, references := s.ledger.GetState(), s.listSegments()
 	if status.SegmentCount = uint64(len(references)); len(state.AcceptedLosses) > 0 {
@@ -137,6 +153,8 @@ func (s *server) describeHistoryThrough(status *fedfencev1.ReplicaStatus, studie
 			}
 		}
 	}
+	// This follows the counts, so it covers each segment that they report as lost.
+	status.FilesUnchecked = status.GetFilesUnchecked() || slices.ContainsFunc(s.listSegments(), s.needsSalvage)
 	status.ModelsMissing = !status.GetServing() || status.GetFilesUnchecked() || status.GetMissingModelCount() > 0 || counts.Missing > 0
 	status.DiskReserved = s.replica.CheckDiskSpace(0) != nil
 	status.ObjectStoreFailing = s.isObjectStoreFailing.Load()

@@ -150,7 +150,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	if s.models, err = modelstore.Open(modelstore.Config{
 		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
-		KeepsNoCopies: protocol.IsGateway(s.name), IsSegmentLost: s.segments.IsLost,
+		KeepsNoCopies: protocol.IsGateway(s.name), IsSegmentLost: s.trackSegmentLoss,
 		IsLossAccepted: func(studyID uint32, version uint64) bool {
 			return s.ledger.GetState().IsModelLossAccepted(studyID, version)
 		},

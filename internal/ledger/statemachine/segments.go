@@ -63,6 +63,15 @@ func (l *Ledger) ReadVersionRecords(studyID uint32, version uint64) ([]*fedfence
 	return readStore(l, func(s *store) ([]*fedfencev1.Record, error) { return s.db.ReadVersionRecords(studyID, version) })
 }
 
+// SearchVersionStubs calls that method of the current database.
+func (l *Ledger) SearchVersionStubs(studyID uint32, version uint64) (records []*fedfencev1.Record, missing []*segment.MissingError, err error) {
+	_, err = readStore(l, func(s *store) (_ any, err error) {
+		records, missing, err = s.db.SearchVersionStubs(studyID, version)
+		return nil, err
+	})
+	return records, missing, err
+}
+
 // ListModelSegments maps the hash of each segment of ArchiveModels to its first model.
 func (l *Ledger) ListModelSegments() (map[segment.Hash]*fedfencev1.LostModel, error) {
 	return readStore(l, func(s *store) (map[segment.Hash]*fedfencev1.LostModel, error) {

@@ -52,7 +52,8 @@ const (
 
 // HistoryServiceClient is a client for the fedfence.v1.HistoryService service.
 type HistoryServiceClient interface {
-	// ListMissingHistory lets a peer fetch the least replicated history first. Role: ledger.
+	// ListMissingHistory lets a peer fetch the least replicated history first, and the
+	// remaining models of a lost segment. Role: ledger.
 	ListMissingHistory(context.Context, *v1.ListMissingHistoryRequest) (*v1.ListMissingHistoryResponse, error)
 	// ListLostHistory names what neither a replica nor the object store has. Role: operator.
 	ListLostHistory(context.Context, *v1.ListLostHistoryRequest) (*v1.ListLostHistoryResponse, error)
@@ -165,7 +166,8 @@ func (c *historyServiceClient) AcceptHistoryLoss(ctx context.Context, req *v1.Ac
 
 // HistoryServiceHandler is an implementation of the fedfence.v1.HistoryService service.
 type HistoryServiceHandler interface {
-	// ListMissingHistory lets a peer fetch the least replicated history first. Role: ledger.
+	// ListMissingHistory lets a peer fetch the least replicated history first, and the
+	// remaining models of a lost segment. Role: ledger.
 	ListMissingHistory(context.Context, *v1.ListMissingHistoryRequest) (*v1.ListMissingHistoryResponse, error)
 	// ListLostHistory names what neither a replica nor the object store has. Role: operator.
 	ListLostHistory(context.Context, *v1.ListLostHistoryRequest) (*v1.ListLostHistoryResponse, error)
