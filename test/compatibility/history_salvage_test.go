@@ -124,3 +124,18 @@ func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
 	require.EqualValues(t, 0, f.runCommand("backup", "repair", "backup")["remaining_count"])
 	waitForFileCount(0)
 }
+
+// This is an expected failure: it passes while journal/bugs/unlisted-models-are-not-copied.md is open.
+func TestKnownBugWipedReplicaOmitsModelsThatNoSegmentLists(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	options := f.restoreCluster(3)
+	hash := sha256.Sum256(f.readFile(f.listModelPaths("ledger-0", "700")[0]))
+	segmentCount := f.deleteSegmentsIf(func(content []byte) bool { return bytes.Contains(content, hash[:]) }) / 3
+	cluster := clustertest.StartCluster(t, options)
+	f.waitForMetric(cluster, "ledger-0", "fedfence_ledger_lost_segments", segmentCount)
+	f.runCommand("backup", "accept-loss", "--yes")
+	f.waitForOutput(true, "", "status")
+	require.NoError(t, errors.Join(cluster.KillNode("ledger-1"), cluster.WipeNode("ledger-1"), cluster.RestartNode("ledger-1")))
+	f.waitForOutput(true, "", "status")
+	require.Len(t, f.listModelPaths("*", "700"), 2, "if ledger-1 now has the model, update unlisted-models-are-not-copied.md")
+}
