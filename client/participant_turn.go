@@ -16,6 +16,7 @@ import (
 type turn[F any] struct {
 	*Participant[F]
 	study                uint32
+	mandate              Mandate
 	terms                mandateTerms
 	trainerSlot          chan struct{}
 	expiryTime, deadline time.Time
@@ -109,7 +110,7 @@ func (s *participantSession[F]) startTurn(mandate Mandate, result CheckInResult)
 	if study == nil || study.mandate.Position != result.Position || mandate.Position != result.Position {
 		return t, nil, ErrNoMandate
 	}
-	t = turn[F]{Participant: s.Participant, study: result.Study, terms: study.terms, trainerSlot: study.trainerSlot}
+	t = turn[F]{Participant: s.Participant, study: result.Study, mandate: mandate, terms: study.terms, trainerSlot: study.trainerSlot}
 	if selection == nil {
 		return t, nil, result.Err
 	}

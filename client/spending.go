@@ -5,21 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+// optionalReadTimeout bounds how long an unreachable ledger delays training.
+const optionalReadTimeout = 5 * time.Second
 
 // ErrBudgetExhausted means that another contribution would exceed the signed privacy budget.
 var ErrBudgetExhausted = errors.New("patient's privacy budget for the study is spent")
 
 // Spending is a device's own count of a patient's privacy budget in one study, in units of 1e-9 rho.
 type Spending struct {
-	// Spent counts every upload until the ledger shows that no version includes it.
+	// Spent counts every upload until the ledger shows that no version includes it. It also has
+	// the charges of the patient's other devices, or those would cancel this device's in Unrecorded.
 	Spent uint64 `json:"spent"`
 	// Unrecorded is the part of Spent that the ledger of Cluster lost in restores from backups.
 	Unrecorded uint64             `json:"unrecorded"`
 	Cluster    protocol.ClusterID `json:"cluster_id"`
+	// CountedPosition is the position of the mandate under which the device last read the ledger's count.
+	CountedPosition uint64 `json:"counted_position,omitempty"`
 	// EvaluatedGrant is the latest grant for which the device has decided IsEligible, as CLUSTER_ID/POSITION,
 	// followed by /codes if a criterion has a quoted code.
 	EvaluatedGrant string `json:"evaluated_grant"`
@@ -135,8 +142,20 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 	// Aborted rounds cost nothing, so they must not end the patient's participation.
 	needsLedgerCount := isRestored || !privacy.AllowsContribution(spending.Spent)
 	var recorded uint64
+	hasLedgerCount := needsLedgerCount
 	if needsLedgerCount {
 		if recorded, err = t.fetchRecordedSpending(ctx); err != nil {
+			return err
+		}
+	} else if spending.mayLackCharges(t.mandate) {
+		// The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
+		readCtx, cancel := context.WithTimeout(ctx, min(optionalReadTimeout, time.Until(t.deadline)/4))
+		defer cancel()
+		recorded, err = t.fetchRecordedSpending(readCtx, MaxAttempts(mandateReadAttemptCount))
+		if hasLedgerCount = err == nil; errors.Is(err, ErrNoMandate) {
+			return err
+		}
+		if err := context.Cause(ctx); err != nil {
 			return err
 		}
 	}
@@ -148,6 +167,9 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 		if needsLedgerCount {
 			s.Spent = recorded + s.Unrecorded
 		}
+		if hasLedgerCount {
+			s.Spent, s.CountedPosition = max(s.Spent, recorded+s.Unrecorded), t.mandate.Position
+		}
 		s.Cluster = cluster
 		if privacy.AllowsContribution(s.Spent) {
 			s.Spent += privacy.Charge
@@ -158,8 +180,13 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 	return errors.Join(refusal, err)
 }
 
-func (t *turn[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
-	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, nil)
+// mayLackCharges reports whether another device can have contributed since the last read of the ledger's count.
+func (s Spending) mayLackCharges(mandate Mandate) bool {
+	return len(mandate.Grant.DeviceKeys) > 1 || mandate.Grant.PreviousPosition > 0 && s.CountedPosition != mandate.Position
+}
+
+func (t *turn[F]) fetchRecordedSpending(ctx context.Context, options ...CallOption) (uint64, error) {
+	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, options)
 	if err != nil {
 		return 0, fmt.Errorf("read the spent privacy budget: %w", err)
 	}

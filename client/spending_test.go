@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -32,4 +35,72 @@ func TestSpentBudgetFollowsTheStudysName(t *testing.T) {
 			require.Equal(t, expectedCount*newPrivateTerms().Privacy.Charge, s.Spent, study)
 		}))
 	}
+}
+
+// grantSharedBudget returns the participant of a grant for five contributions, which follows or includes another device's.
+func (p *testPhone) grantSharedBudget(store client.SpendingStore, namesBothDevices bool) *client.Participant[string] {
+	request, terms := newGrantRequest(generateKey(p.t)), newPrivateTerms()
+	terms.Privacy.Budget = 5 * terms.Privacy.Charge
+	request.Terms.Document = p.mock.setRoundTerms(p.t, terms)
+	if !namesBothDevices {
+		mustSucceed(p.portal.Grant(p.t.Context(), request))
+		request.DeviceKeys = nil
+	}
+	request.DeviceKeys = append(request.DeviceKeys, p.deviceKey.PublicKey())
+	mustSucceed(p.portal.Grant(p.t.Context(), request))
+	participant := p.syncColumns()
+	participant.Patient.PersistSpendingWith(store)
+	return participant
+}
+
+func TestOtherDevicesChargesDoNotCancelThoseThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	charge := newPrivateTerms().Privacy.Charge
+	for _, test := range []struct {
+		namesBothDevices bool
+		// recordedCounts are the ledger's numbers of contributions before each of this device's.
+		recordedCounts    []uint64
+		expectedReadCount int
+	}{{false, []uint64{2, 3}, 2}, {true, []uint64{0, 3}, 3}} {
+		store := client.NewSpendingStore(filepath.Join(t.TempDir(), "device.json"), protocol.NewID())
+		original, restored := newTestPhone(t), newTestPhone(t)
+		participant := original.grantSharedBudget(store, test.namesBothDevices)
+		for _, recordedCount := range test.recordedCounts {
+			original.recordedSpending.Store(recordedCount * charge)
+			mustSucceed(participant.Participate(t.Context()))
+		}
+
+		// The restore loses the fourth contribution, so one remains.
+		restored.recordedSpending.Store(3 * charge)
+		participant = restored.grantSharedBudget(store, test.namesBothDevices)
+		mustSucceed(participant.Participate(t.Context()))
+		restored.recordedSpending.Add(charge)
+		_, err := participant.Participate(t.Context())
+		require.ErrorIs(t, err, client.ErrBudgetExhausted)
+		original.requireCounts(2, test.expectedReadCount)
+	}
+}
+
+func TestAbortedRoundsSpendNoSharedBudget(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	participant := p.grantSharedBudget(nil, true)
+	p.recordedSpending.Store(3 * newPrivateTerms().Privacy.Charge)
+	for range 4 {
+		require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
+	}
+}
+
+func TestDeviceWithASharedBudgetContributesWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	participant := p.grantSharedBudget(nil, true)
+	p.mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == fedfencev1connect.DeviceServiceListDeviceMandatesProcedure {
+			writeConnectError(writer, request, connect.CodeUnavailable)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+	require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
 }

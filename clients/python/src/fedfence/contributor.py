@@ -42,6 +42,8 @@ RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
 POLL_SECONDS = 0.5
 # Bounds how long a read of the mandates delays a check-in.
 MANDATE_READ_ATTEMPT_COUNT = 4
+# Bounds how long an unreachable ledger delays training.
+_OPTIONAL_READ_TIMEOUT_SECONDS = 5
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
 _OTHER_CRITERIA_MESSAGE = "participant was built for other eligibility criteria: select the records and build it again"
 
@@ -186,7 +188,11 @@ class Contributor:
         if not privacy:
             update = compute_update()
             return Contribution(self._sign_update(mandate, assignment, update), update)
-        self.patient.spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
+        now = time.monotonic()
+        read_deadline = now + min(_OPTIONAL_READ_TIMEOUT_SECONDS, (selection.compute_upload_deadline() - now) / 4)
+        self.patient.spending_file.charge_budget(
+            mandate, privacy, **build_read_limits(read_deadline, check_cancellation)
+        )
         zeros = Update(bytes(2 * assignment.count_clipped_values()))
         watchdog = Watchdog(
             self.patient, mandate, selection, self._sign_update(mandate, assignment, zeros), expiry_time

@@ -1,7 +1,7 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -12,7 +12,7 @@ from fedfence.columns_file import FieldColumns, record_columns
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
 from fedfence.encoding import ID_SIZE, JsonObject, encode_base64, get_integer
-from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malformed
+from fedfence.errors import BudgetExhaustedError, NotPermittedError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
@@ -42,7 +42,8 @@ def find_listed_mandate(response: JsonObject, study_id: int) -> JsonObject | Non
 
 @dataclass
 class _Spending:
-    # Counts every upload until the ledger shows that no version includes it.
+    # Counts every upload until the ledger shows that no version includes it. It also has
+    # the charges of the patient's other devices, or those would cancel this device's in `unrecorded`.
     spent: int = 0
     # The part of `spent` that the ledger of `cluster_id` lost in restores from backups.
     unrecorded: int = 0
@@ -50,6 +51,13 @@ class _Spending:
     # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION or CLUSTER_ID/POSITION/codes.
     evaluated_grant: str = ""
     eligible: bool = False
+    # The position of the mandate under which the device last read the ledger's count.
+    counted_position: int = 0
+
+    def may_lack_charges(self, mandate: Mandate) -> bool:
+        """Return whether another device can have contributed since the last read of the ledger's count."""
+        grant = mandate.grant
+        return len(grant.device_keys) > 1 or (grant.previous_position > 0 and self.counted_position != mandate.position)
 
 
 class SpendingFile:
@@ -82,18 +90,31 @@ class SpendingFile:
         return result
 
     def charge_budget(self, mandate: Mandate, privacy: Privacy, **limits: Any) -> None:
-        """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final."""
+        """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final.
+
+        `limits` are those of Client.call_ledger. A read that the contribution requires uses only `check_cancellation`.
+        """
         cluster_id = self._client.cluster_id.hex()
         with self._update_spending(mandate) as spending:
             is_restored = spending.spent > 0 and spending.cluster_id != cluster_id
             # Aborted rounds cost nothing, so they must not end the patient's participation.
             needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
-        recorded = self._fetch_recorded_spending(mandate, **limits) if needs_ledger_count else 0
+        recorded, has_ledger_count = 0, needs_ledger_count
+        if needs_ledger_count:
+            check_cancellation = limits.get("check_cancellation", lambda: None)
+            recorded = self._fetch_recorded_spending(mandate, check_cancellation=check_cancellation)
+        elif spending.may_lack_charges(mandate):
+            # The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
+            with suppress(UnavailableError, RejectionError):
+                recorded, has_ledger_count = self._fetch_recorded_spending(mandate, **limits), True
         with self._update_spending(mandate) as spending:
             if is_restored:
                 spending.unrecorded = max(spending.unrecorded, spending.spent - recorded)
             if needs_ledger_count:
                 spending.spent = recorded + spending.unrecorded
+            if has_ledger_count:
+                spending.spent = max(spending.spent, recorded + spending.unrecorded)
+                spending.counted_position = mandate.position
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
             spending.cluster_id = cluster_id
@@ -142,6 +163,8 @@ class SpendingFile:
             studies = {other: entry for other, entry in stored.items() if other not in (key, id_key)}
             if spending != _Spending():
                 studies[key] = asdict(spending)
+                if not spending.counted_position:
+                    del studies[key]["counted_position"]
             if studies != stored:
                 write_json_file(self._path, {"format_version": FORMAT_VERSION, "studies": studies})
 

@@ -1,0 +1,49 @@
+"""A device's count of a privacy budget that the patient's other devices spend too."""
+
+from dataclasses import replace
+from unittest.mock import Mock
+
+import pytest
+from conftest import TERMS
+
+from fedfence import BudgetExhaustedError, UnavailableError
+
+
+@pytest.fixture(params=["later grant", "two devices"])
+def mandate(request, cluster, patient):
+    terms = TERMS | {"privacy": {"epsilon": 4, "max_contributions": 5}}
+    study = cluster.create_study({"weights": [0.0]}, terms=terms, max_weight=1, cohort_size=1000)
+    patient.grant_consent(study)
+    first = patient.get_mandate(study.id)
+    is_later = request.param == "later grant"
+    device_keys = (*first.grant.device_keys, patient._identity.patient_key.public_key)
+    changes = {"previous_position": 1} if is_later else {"device_keys": device_keys}
+    return replace(first, grant=replace(first.grant, **changes))
+
+
+def charge_budget(patient, mandate, recorded_count):
+    """Return the number of ledger reads. If `recorded_count` is None, the ledger is unavailable."""
+    privacy = mandate.terms.privacy
+    result = UnavailableError() if recorded_count is None else recorded_count * privacy.charge
+    patient.spending_file._fetch_recorded_spending = fetch_spending = Mock(side_effect=[result])
+    patient.spending_file.charge_budget(mandate, privacy)
+    return fetch_spending.call_count
+
+
+def test_other_devices_charges_do_not_cancel_those_that_a_restore_lost(patient, mandate):
+    is_later = mandate.grant.previous_position > 0
+    read_counts = [charge_budget(patient, mandate, count) for count in (2 if is_later else 0, 3)]
+    # The restore loses the fourth contribution, so one remains.
+    patient.spending_file._client = Mock(cluster_id=b"r" * 16)
+    charge_budget(patient, mandate, 3)
+    with pytest.raises(BudgetExhaustedError):
+        charge_budget(patient, mandate, 4)
+    assert read_counts == [1, 0 if is_later else 1]
+
+
+def test_failed_reads_and_aborted_rounds_spend_no_budget(patient, mandate):
+    assert [charge_budget(patient, mandate, count) for count in (None, 3)] == [1, 1]
+    for recorded_count in (3, 3, 4, 4):
+        charge_budget(patient, mandate, recorded_count)
+    with pytest.raises(BudgetExhaustedError):
+        charge_budget(patient, mandate, 5)
