@@ -23,27 +23,31 @@ func (c enrollmentCode) buildRotation(generation uint32, publicKey []byte) *fedf
 }
 
 // checkOutdatedCode names the reason why a code cannot create the generation after currentGeneration.
-// It returns the original generation for a repetition, also after the code's expiry or a key rotation, so that a lost reply never loses a registered key.
-func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) (uint32, error) {
+// It returns nil for a repetition, also after the code's expiry, so that a lost reply never loses a registered key.
+func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) error {
 	generation := s.findCodeGeneration(code, currentGeneration+1)
 	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
 	if generation == 0 && code.namesEarlierSecret(s.getTaggedSecretGeneration()) {
-		return 0, rejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
+		return rejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
 	} else if generation == 0 {
-		return 0, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
 	if generation > currentGeneration {
-		return 0, rejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
+		return rejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}
 	registered, keyErr := s.ledger.GetPatientKey(code.patient, generation)
 	isByCode, err := s.ledger.IsRecorded(code.buildRotation(generation, registered))
 	switch err = errors.Join(keyErr, err); {
-	case err != nil || bytes.Equal(registered, publicKey) && !registered.IsDisabled():
-		return generation, err
+	case err != nil || generation == currentGeneration && bytes.Equal(registered, publicKey) && !registered.IsDisabled():
+		return err
+	case bytes.Equal(registered, publicKey) && !registered.IsDisabled():
+		// With the original result, a client could store this generation in place of a later code's.
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
+			"this key was registered, and the registrar has replaced it since: use the latest code, or ask the registrar for a new one")
 	case generation == 1 && !registered.IsDisabled() || isByCode:
-		return 0, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
 	}
-	return 0, rejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
+	return rejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
 }
 
 // findCodeGeneration returns the key generation, at most maxGeneration, for which the code was issued, or 0.

@@ -55,7 +55,7 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if code.isForGeneration(s.deriveCodeKeyAt(revocationCount), generation+1) {
 		generation, err = s.registerKey(ctx, code, revocationCount, generation+1, request.GetPublicKey())
 	} else {
-		generation, err = s.checkOutdatedCode(code, generation, request.GetPublicKey())
+		err = s.checkOutdatedCode(code, generation, request.GetPublicKey())
 	}
 	if err != nil {
 		return nil, err

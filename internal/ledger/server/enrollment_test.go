@@ -93,7 +93,7 @@ func TestEnrollmentCodeCreatesOnlyItsOwnKeyGeneration(t *testing.T) {
 	}
 }
 
-func TestRepeatedRedemptionGetsItsOriginalResultAfterARotation(t *testing.T) {
+func TestRepeatedRedemptionNamesTheRotationOfItsKey(t *testing.T) {
 	c := startCluster(t)
 	original, replacement := c.newPatient(protocol.Ed25519), c.newPatient(protocol.Ed25519)
 	issued, err := c.issueCode(nil, time.Hour)
@@ -104,9 +104,8 @@ func TestRepeatedRedemptionGetsItsOriginalResultAfterARotation(t *testing.T) {
 		&fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: issued.GetPatientId(), PublicKey: replacement.key.PublicKey()})
 	require.NoError(t, err)
 
-	repeated, err := c.redeemCode(0, issued.GetCode(), original)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, repeated.GetKeyGeneration())
+	_, err = c.redeemCode(0, issued.GetCode(), original)
+	requireRejection(t, err, connect.CodeUnauthenticated, "STALE_KEY_GENERATION")
 	_, err = c.redeemCode(0, issued.GetCode(), replacement)
 	requireRejection(t, err, connect.CodeAlreadyExists, "ALREADY_EXISTS")
 	require.EqualValues(t, 2, c.getPosition())
