@@ -181,9 +181,9 @@ func (d *Dashboard) serveModel(ctx context.Context, writer http.ResponseWriter, 
 }
 
 // exportModel returns the file that "fedfence model get" saves.
-func (d *Dashboard) exportModel(ctx context.Context, version uint64) ([]byte, error) {
+func (d *Dashboard) exportModel(ctx context.Context, version uint64, options ...client.CallOption) ([]byte, error) {
 	study, studyErr := d.reader.GetStudy(ctx, d.studyID)
-	response, err := d.reader.GetModel(ctx, d.studyID, version)
+	response, err := d.reader.GetModel(ctx, d.studyID, version, options...)
 	if err = cmp.Or(studyErr, err); err != nil {
 		return nil, err
 	}

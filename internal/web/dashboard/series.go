@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -17,13 +18,19 @@ const (
 	// maxPointCount bounds the evaluations of a study that already has many versions.
 	maxPointCount    = 200
 	headPollInterval = time.Second
+	// maxReadAttemptCount ends a model read that every replica refuses. That many attempt timeouts exceed modelTimeout.
+	maxReadAttemptCount = 8
+	// readRetryInterval is the minimum time between a failed model read and the retry of any.
+	readRetryInterval = 10 * time.Second
 )
 
-// metricPoint is the result of one evaluation. A version that failed is not evaluated again.
+// metricPoint is the result of one evaluation. A version that failed is retried only if its model was not read.
 type metricPoint struct {
 	Version uint64             `json:"version"`
 	Values  map[string]float64 `json:"values,omitempty"`
 	Error   string             `json:"error,omitempty"`
+	// readFailureTime is zero if the model was read.
+	readFailureTime time.Time
 }
 
 type metricSeries struct {
@@ -99,10 +106,31 @@ func (s *metricSeries) evaluateVersion(ctx context.Context, version uint64, mode
 	if err != nil {
 		point = metricPoint{Version: version, Error: err.Error()}
 	}
+	s.storePoint(point)
+}
+
+func (s *metricSeries) storePoint(point metricPoint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.points[version] = point
+	s.points[point.Version] = point
 	s.discardDensePoints()
+}
+
+// listRetryVersions returns the versions whose model read failed, earliest failure first, or none within readRetryInterval of a failure.
+func (s *metricSeries) listRetryVersions() (versions []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for version, point := range s.points {
+		if point.readFailureTime.IsZero() {
+			continue
+		}
+		if time.Since(point.readFailureTime) < readRetryInterval {
+			return nil
+		}
+		versions = append(versions, version)
+	}
+	slices.SortFunc(versions, func(a, b uint64) int { return s.points[a].readFailureTime.Compare(s.points[b].readFailureTime) })
+	return versions
 }
 
 // RunEvaluation evaluates the study's versions, newest first, until ctx ends.
@@ -114,7 +142,7 @@ func (d *Dashboard) RunEvaluation(ctx context.Context) {
 	}
 }
 
-// evaluateNextVersion returns false if no version is missing or the ledger is unavailable, which the page reports.
+// evaluateNextVersion returns false if no version is missing or a read fails, which the page reports.
 func (d *Dashboard) evaluateNextVersion(ctx context.Context) bool {
 	readCtx, cancel := context.WithTimeout(ctx, modelTimeout)
 	defer cancel()
@@ -122,12 +150,13 @@ func (d *Dashboard) evaluateNextVersion(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	missing := d.series.listMissingVersions(study.GetHeadVersion())
+	missing := slices.Concat(d.series.listRetryVersions(), d.series.listMissingVersions(study.GetHeadVersion()))
 	if len(missing) == 0 {
 		return false
 	}
-	file, err := d.exportModel(readCtx, missing[0])
+	file, err := d.exportModel(readCtx, missing[0], client.MaxAttempts(maxReadAttemptCount))
 	if err != nil {
+		d.series.storePoint(metricPoint{Version: missing[0], Error: err.Error(), readFailureTime: time.Now()})
 		return false
 	}
 	d.series.evaluateVersion(ctx, missing[0], file)
