@@ -9,7 +9,7 @@ import pytest
 from conftest import TIMEOUT_SECONDS
 from test_patient import expect_lost_message, list_states
 
-from fedfence import InvalidDataError, LinkedPatient, Patient, prepare_device_file
+from fedfence import InvalidDataError, LinkedPatient, Participant, Patient, UnavailableError, prepare_device_file
 from fedfence.connection import Connection
 from fedfence.encoding import decode_base64, encode_base64
 from fedfence.files import lock_file
@@ -76,6 +76,26 @@ def test_device_revocation_ends_beside_a_held_lock(cluster, linked, has_read_man
         assert (restarted.has_pending_revocations(), restarted.list_mandates()) == (False, [])
     restarted.sync_mandates()
     assert not list(Path(f"{linked.path}.revocations").iterdir())
+
+
+def test_device_without_a_mandates_file_stores_a_revocation_offline(cluster, study, patient, linked):
+    linked.mandates_file.path.unlink()
+    with expect_lost_message(linked.client, is_delivered=False):
+        LinkedPatient(linked.client, linked.path).revoke_mandates(study.name)
+    LinkedPatient(cluster.build_client(), linked.path).resend_revocations()
+    assert list_states(patient) == ["revoked"]
+
+
+def test_offline_device_without_a_mandates_file_reports_no_ended_mandate(cluster, study, linked, monkeypatch):
+    def fail_request(*_):
+        raise ConnectionResetError
+
+    linked.mandates_file.path.unlink()
+    monkeypatch.setattr(Connection, "post_request", fail_request)
+    restarted = LinkedPatient(cluster.build_client(timeout_seconds=1), linked.path)
+    participant = Participant(restarted, study.id, read_field=lambda _: None, build_client=lambda _: None)
+    with pytest.raises(UnavailableError):
+        participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
 
 
 def test_device_revocation_ends_on_a_full_disk(cluster, linked, monkeypatch):

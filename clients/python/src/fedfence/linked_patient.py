@@ -96,8 +96,8 @@ class LinkedPatient(Revoker):
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()
         if not self.mandates_file.has_state():
-            # A device whose mandates were lost or ended by a restore must still be able to revoke offline.
-            with suppress(*[UnavailableError] if self.mandates_file.path.exists() else []):
+            # A device without stored mandates must still be able to revoke offline.
+            with suppress(UnavailableError):
                 self.sync_mandates()
 
     def find_pairing_error(self) -> NoMandateError | None:

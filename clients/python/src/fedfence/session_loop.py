@@ -239,6 +239,10 @@ class SessionLoop:
             if isinstance(self._patient, LinkedPatient):
                 self._patient.sync_mandates(**build_read_limits(deadline, self._check_stop))
         except (UnavailableError, RejectionError) as error:
+            # NoMandateError would report the end of a mandate that the device has never read.
+            has_no_file = isinstance(self._patient, LinkedPatient) and not self._patient.mandates_file.path.exists()
+            if has_no_file and not self._is_group and not self._revocation and self._awaits_grants():
+                raise
             _logger.warning("mandates were not read: %s", error)
             self._schedule.record_read_failure(time.monotonic())
             return
