@@ -57,8 +57,13 @@ func (s *Store) checkStudy(ctx context.Context, study *fedfencev1.Study, visit f
 		}
 		return err
 	}
-	first := max(s.getProgress(study.GetId()).EvictedVersion, 1)
-	for _, page := range slices.Backward(s.listFilePages(study.GetId(), first, study.GetHeadVersion()+1)) {
+	cursor := s.getProgress(study.GetId())
+	first := max(cursor.EvictedVersion, 1)
+	var pages []versionPage
+	for number := cursor.skipEvicted(1); number < first; number = cursor.skipEvicted(number + 1) {
+		pages = append(pages, versionPage{number, 1})
+	}
+	for _, page := range slices.Backward(append(pages, s.listFilePages(study.GetId(), first, study.GetHeadVersion()+1)...)) {
 		if err = checkPage(page.first, page.count); err != nil {
 			break
 		}
@@ -74,7 +79,8 @@ func (s *Store) checkContent(model storedModel) {
 
 // needsFile is false for a model that has moved to a segment or to the object store.
 func (s *Store) needsFile(model committedModel) bool {
-	return !s.isArchived(model) && (s.needsLocalCopy(model) || model.version.GetNumber() >= s.getProgress(model.version.GetStudyId()).UploadedVersion)
+	cursor, number := s.getProgress(model.version.GetStudyId()), model.version.GetNumber()
+	return !s.isArchived(model) && (s.needsLocalCopy(model) || number >= cursor.UploadedVersion || cursor.RetriedUploads.hasVersion(number))
 }
 
 // repeatRepair makes RepairNewVersions cover a model without a file again. It reports whether that model counted as stored.

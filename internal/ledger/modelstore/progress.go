@@ -48,6 +48,15 @@ type studyProgress struct {
 	RetriedUploads versionSet `json:"retried_uploads,omitempty"`
 }
 
+// skipEvicted returns the first version from number on that UploadModels has not deleted after verifying its object.
+func (p studyProgress) skipEvicted(number uint64) uint64 {
+	next := max(number, p.EvictedVersion)
+	if index, _ := slices.BinarySearch(p.RetriedUploads, number); index < len(p.RetriedUploads) {
+		return min(next, p.RetriedUploads[index])
+	}
+	return next
+}
+
 // versionSet is sorted and immutable.
 type versionSet []uint64
 

@@ -99,7 +99,7 @@ func (s *Store) advanceScrubCursor() (current scrubCursor, isLast bool) {
 	current.StudyID = max(current.StudyID, 1)
 	switch {
 	case current.Version < s.findStudy(current.StudyID).GetHeadVersion():
-		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, max(current.Version+1, s.progress.Studies[current.StudyID].EvictedVersion))}
+		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, s.progress.Studies[current.StudyID].skipEvicted(current.Version+1))}
 	case s.findStudy(current.StudyID+1) != nil:
 		s.progress.Scrub = scrubCursor{current.StudyID + 1, 0}
 	default:

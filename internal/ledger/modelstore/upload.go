@@ -29,11 +29,18 @@ func (s *Store) UploadModels(ctx context.Context) (firstErr error) {
 }
 
 func (s *Store) uploadStudy(ctx context.Context, study *fedfencev1.Study) (firstErr error) {
+	setRetried := func(number uint64, isRetried bool) {
+		s.updateProgress(study.GetId(), func(p *studyProgress) { p.RetriedUploads = p.RetriedUploads.setVersion(number, isRetried) })
+	}
 	// visitVersion reports whether a cursor may pass the version.
 	visitVersion := func(number uint64, isEvicted bool) bool {
 		model, err := s.getUploadableModel(study.GetId(), number)
 		if s.isLostSegmentError(err) {
-			return true // After a repair of the segment, ScrubObjects has the model uploaded.
+			if _, err = s.getReadableModel(study.GetId(), number); !s.isLostSegmentError(err) {
+				firstErr = cmp.Or(firstErr, err) // The caller fetches the segment that has the version's record.
+			}
+			setRetried(number, true)
+			return true
 		}
 		if firstErr = cmp.Or(firstErr, err); err != nil || errors.Is(firstErr, objectstore.ErrUnreachable) || isEvicted && s.needsLocalCopy(model) {
 			return false
@@ -44,7 +51,7 @@ func (s *Store) uploadStudy(ctx context.Context, study *fedfencev1.Study) (first
 		} else if err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("upload model of %v: %w", model, err)
 		}
-		s.updateProgress(study.GetId(), func(p *studyProgress) { p.RetriedUploads = p.RetriedUploads.setVersion(number, err != nil) })
+		setRetried(number, err != nil)
 		return true
 	}
 	cursor := s.getProgress(study.GetId())

@@ -86,3 +86,29 @@ func TestUploadAndScrubPassALostSegmentOfVersions(t *testing.T) {
 	}
 	f.requireFiles("first", "head")
 }
+
+func TestCheckAndScrubCoverModelsThatTheUploadPassed(t *testing.T) {
+	for _, isSegmentLost := range []bool{false, true} {
+		f, _ := newCopyFixture(t)
+		f.config.Objects = &objectstoretest.MemoryStore{ArchivedHash: sha256.Sum256([]byte("first"))}
+		if isSegmentLost {
+			f.config.Ledger, f.config.IsSegmentLost = gapLedger{f.ledger}, func(segment.Reference) bool { return true }
+		}
+		require.Equal(t, isSegmentLost, f.UploadModels(t.Context()) == nil)
+		f.config.Ledger = f.ledger
+		f.requireFiles("first", "head")
+		require.NoError(t, f.fs.Remove(f.getModelPath(1)))
+		require.NoError(t, f.CheckFiles(t.Context(), 0))
+		require.EqualValues(t, 1, f.CountMissingModels())
+		for expected := range uint64(3) {
+			cursor, _ := f.advanceScrubCursor()
+			require.Equal(t, expected, cursor.Version)
+		}
+		f.config.Objects = new(objectstoretest.MemoryStore)
+		require.NoError(t, f.RepairNewVersions(t.Context()))
+		f.requireFiles("first", "head")
+		require.NoError(t, f.UploadModels(t.Context()))
+		f.requireFiles("head")
+		require.Zero(t, f.CountMissingModels())
+	}
+}

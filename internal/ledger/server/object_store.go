@@ -79,7 +79,7 @@ func (s *server) uploadHistory(ctx context.Context) error {
 	err := s.ensureArchiveKey(ctx)
 	if err == nil {
 		if err = s.segments.UploadSegments(ctx, references, time.Now()); !protocol.IsGateway(s.name) {
-			err = errors.Join(err, s.models.UploadModels(ctx))
+			err = errors.Join(err, s.runWithSegments(ctx, func() error { return s.models.UploadModels(ctx) }))
 		}
 	}
 	err = errors.Join(err, s.segments.ScrubObjects(ctx, references, maintenanceInterval), s.models.ScrubObjects(ctx, maintenanceInterval))
