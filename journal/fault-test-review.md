@@ -165,7 +165,7 @@ A model that wrote none of these changes reviewed them.
 | --- | --- | --- |
 | `HandshakeTimeout` of an hour in the test server of `deviceapi`, `488be4e` | **As strict** | No test there stalls a handshake, and the value applies only before the first request. `TestTimeoutClosesAnIdleConnection` fails if the default is not `StallTimeout`. |
 | [Waits for a pooled connection](fault-runs.md#waits-for-pooled-connections) are outside the attempt's timeout | **The limits are as strict; pooled runs retry less** | Latency and recovery limits count from the scheduled time, so they include the wait: see `TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn`. The fault workloads of `test/acceptance` use per-device connections, which have no such wait. |
-| Four cores for the replicas of `overload.json` | **Less strict, and not restored** | The workload's limits are the same, and four cores are the default. But those runs are no evidence for `--server-cores 1`, which [missed its p99](second-final-measurements.md). CI runs neither. At `ae4f5aa` and a load average of 55 to 65 on 32 cores, one run with four cores passed, with a p99 of 25 ms. **Both runs with one core failed.** One had a p99 of 47 ms and 15 violations, whose kind was not recorded. The other had 107 ms, and two cohorts that were 2.5% short in the first half of their rounds. |
+| Four cores for the replicas of `overload.json` | **Less strict, and not restored** | The workload's limits are the same, and four cores are the default. But those runs are no evidence for `--server-cores 1`, which [missed its p99](second-final-measurements.md). CI runs neither. At `ae4f5aa` and a load average of 55 to 65 on 32 cores, one run with four cores passed, with a p99 of 25 ms. **Both runs with one core failed.** One had a p99 of 47 ms and 15 violations, whose kind was not recorded: [probably short cohorts](bugs/one-core-overload-violations.md). The other had 107 ms, and two cohorts that were 2.5% short in the first half of their rounds. |
 
 Another model, which wrote none of them, confirmed those three verdicts, and reviewed these:
 
