@@ -151,7 +151,7 @@ All on a shared 32-core machine, at raised priority, with a load average of 29 t
 - **(a) Three wrong rules.** They required an appointment from a declined handshake, forbade the owner's exclusion at cluster version 2, and counted turns during the upgrade. The earlier aggregators do not count them.
 - **(b) A fault of the product, which `613b6b9` had fixed during the run.** An upload was refused, and yet included. Both came within 0.2 s of a rotation of the secret.
   The attached check-in's token was then invalid, so the accepted upload was refused with it, and its repetition missed the deadline.
-- **(c) Open.** A patient got a fourth turn while the fair number was just under 2, in 1 of 3,375 selections. The cause is unknown. The rule is unchanged, and the later runs had no such turn in 9,550.
+- **(c) Open.** A patient got a fourth turn while the fair number was just under 2, in 1 of 3,375 selections. The cause is unconfirmed: [late devices](bugs/polling-gains-turns-among-late-devices.md) had the same symptom. The rule is unchanged, and the later runs had no such turn in 9,550.
 
 `TestRollingUpgradeUnderLoad` ran to its end three times. The first run lacked the noise seeds. In the other two, no consent, model or audit was wrong.
 

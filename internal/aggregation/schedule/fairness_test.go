@@ -151,6 +151,25 @@ func TestPollingGainsAtMostTwoTurnsInACohortOfMostPatients(t *testing.T) {
 	}
 }
 
+func TestPollingGainsAtMostTwoTurnsAmongLateDevices(t *testing.T) {
+	for _, s := range []scenario{{patientCount: 50, cohortSize: 10}, {patientCount: 100, cohortSize: 10}, {patientCount: 100, cohortSize: 30}} {
+		s.pollerCount, s.roundCount, s.durationMs, s.availability, s.maxOpenDelayMs = 4, 60, 2000, 1, 30
+		for _, s.maxLagMs = range []int64{500, 1000, 1400} {
+			for seed := range uint64(3) {
+				s.onOpen = func(e *exchange, round int) {
+					for _, d := range e.devices[:s.pollerCount] {
+						lead := float64(d.selectedCount) - getMeanShare(e.devices[s.pollerCount:])
+						require.LessOrEqual(t, lead, 2.0, "round %d with seed %d in %+v", round, seed, s)
+					}
+				}
+				for index, r := range runScenario(s, seed).rounds[1:] {
+					require.Equal(t, s.cohortSize, r.selectedCount, "round %d with seed %d in %+v", index+1, seed, s)
+				}
+			}
+		}
+	}
+}
+
 func TestSelectionAtAnAggregatorWithAnOldBookingCountsAsATurn(t *testing.T) {
 	current := Booking{TimeMs: 1, Round: 9, TurnCount: 7, Flags: flagSelected}
 	stale := Booking{TimeMs: 2, Round: 10, TurnCount: 6, Flags: flagSelected}
