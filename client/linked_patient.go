@@ -87,7 +87,7 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 	case <-ctx.Done():
 		return nil, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
 	}
-	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
+	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, nil, options)
 	if err != nil {
 		return nil, err
 	}
@@ -245,12 +245,14 @@ func appendRevokedMandate(mandates []RevokedMandate, study uint32, write *fedfen
 	return mandates
 }
 
-func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Signer, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
+func (p *Patient) listDeviceMandates(
+	ctx context.Context, deviceKey protocol.Signer, countedClusterID []byte, options []CallOption,
+) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	signature, err := deviceKey.Sign(protocol.EncodeMandateRequest(p.client.cluster.ID, p.id, deviceKey.PublicKey()))
 	if err != nil {
 		return nil, fmt.Errorf("sign mandate request: %w", err)
 	}
-	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature}
+	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature, CountedClusterId: countedClusterID}
 	stored, documents := p.GetState().Terms, make(map[string][]byte)
 	for _, terms := range stored[:min(len(stored), protocol.MaxSessionStudyCount)] {
 		hash := terms.computeHash()

@@ -32,6 +32,8 @@ type testPhone struct {
 	clockOffset           time.Duration
 	readCount             atomic.Int64
 	recordedSpending      atomic.Uint64
+	// spentSinceRestore is keyed by the request's counted_cluster_id.
+	spentSinceRestore map[string]uint64
 }
 
 func newTestPhone(t *testing.T) *testPhone {
@@ -48,7 +50,7 @@ func newTestPhone(t *testing.T) *testPhone {
 	return p
 }
 
-func (p *testPhone) listMandates(context.Context, *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
+func (p *testPhone) listMandates(_ context.Context, request *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	p.readCount.Add(1)
 	response := &fedfencev1.ListDeviceMandatesResponse{PatientKey: p.patientKey.PublicKey()}
 	for _, study := range p.portal.GetState().Studies {
@@ -56,6 +58,7 @@ func (p *testPhone) listMandates(context.Context, *fedfencev1.ListDeviceMandates
 			if study.Grant != nil && p.mock.positions[study.Study] == study.Position {
 				response.Mandates = append(response.Mandates, &fedfencev1.DeviceMandate{
 					Grant: study.Grant, Position: study.Position, Spent: p.recordedSpending.Load(), SignedTerms: &fedfencev1.Terms{Document: p.mock.terms},
+					SpentSinceRestore: p.spentSinceRestore[string(request.GetCountedClusterId())],
 				})
 			}
 		})

@@ -70,7 +70,7 @@ func (t *turn[F]) findRefusalCause(ctx context.Context, mandate Mandate, result 
 		return nil
 	}
 	// After an error, a later refusal leads to another check.
-	response, _ := t.Patient.listDeviceMandates(ctx, t.Device.key, []CallOption{MaxAttempts(mandateReadAttemptCount)})
+	response, _ := t.Patient.listDeviceMandates(ctx, t.Device.key, nil, []CallOption{MaxAttempts(mandateReadAttemptCount)})
 	switch listed := findListedMandate(response, t.study); {
 	case response == nil:
 	case listed == nil && consent.IsExpired(mandate.Grant.ExpiryMs, response.GetCluster().GetTimeMs()):

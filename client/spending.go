@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -141,17 +142,21 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 	isRestored := spending.Spent > 0 && spending.Cluster != cluster
 	// Aborted rounds cost nothing, so they must not end the patient's participation.
 	needsLedgerCount := isRestored || !privacy.AllowsContribution(spending.Spent)
-	var recorded uint64
+	var listed *fedfencev1.DeviceMandate
 	hasLedgerCount := needsLedgerCount
 	if needsLedgerCount {
-		if recorded, err = t.fetchRecordedSpending(ctx); err != nil {
+		var countedClusterID []byte
+		if isRestored {
+			countedClusterID = spending.Cluster[:]
+		}
+		if listed, err = t.fetchRecordedSpending(ctx, countedClusterID); err != nil {
 			return err
 		}
 	} else if spending.mayLackCharges(t.mandate) {
 		// The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
 		readCtx, cancel := context.WithTimeout(ctx, min(optionalReadTimeout, time.Until(t.deadline)/4))
 		defer cancel()
-		recorded, err = t.fetchRecordedSpending(readCtx, MaxAttempts(mandateReadAttemptCount))
+		listed, err = t.fetchRecordedSpending(readCtx, nil, MaxAttempts(mandateReadAttemptCount))
 		if hasLedgerCount = err == nil; errors.Is(err, ErrNoMandate) {
 			return err
 		}
@@ -160,9 +165,12 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 		}
 	}
 	var refusal error
+	recorded := listed.GetSpent()
 	err = t.Patient.updateSpending(t.study, func(s *Spending) {
-		if isRestored {
-			s.Unrecorded = max(s.Unrecorded, s.Spent-min(s.Spent, recorded))
+		if isRestored && s.Cluster != cluster {
+			// Spent lacks the charges of other devices since the restore, so they must not cancel lost ones.
+			spentAtRestore := recorded - min(recorded, listed.GetSpentSinceRestore())
+			s.Unrecorded = max(s.Unrecorded, s.Spent-min(s.Spent, spentAtRestore))
 		}
 		if needsLedgerCount {
 			s.Spent = recorded + s.Unrecorded
@@ -185,13 +193,13 @@ func (s Spending) mayLackCharges(mandate Mandate) bool {
 	return len(mandate.Grant.DeviceKeys) > 1 || mandate.Grant.PreviousPosition > 0 && s.CountedPosition != mandate.Position
 }
 
-func (t *turn[F]) fetchRecordedSpending(ctx context.Context, options ...CallOption) (uint64, error) {
-	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, options)
+func (t *turn[F]) fetchRecordedSpending(ctx context.Context, countedClusterID []byte, options ...CallOption) (*fedfencev1.DeviceMandate, error) {
+	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, countedClusterID, options)
 	if err != nil {
-		return 0, fmt.Errorf("read the spent privacy budget: %w", err)
+		return nil, fmt.Errorf("read the spent privacy budget: %w", err)
 	}
 	if listed := findListedMandate(response, t.study); listed != nil {
-		return listed.GetSpent(), nil
+		return listed, nil
 	}
-	return 0, ErrNoMandate
+	return nil, ErrNoMandate
 }

@@ -81,6 +81,23 @@ func TestOtherDevicesChargesDoNotCancelThoseThatARestoreLost(t *testing.T) {
 	}
 }
 
+func TestChargesSinceARestoreDoNotCancelLostOnes(t *testing.T) {
+	t.Parallel()
+	charge, countedCluster := newPrivateTerms().Privacy.Charge, protocol.ClusterID{1}
+	store := client.NewSpendingStore(filepath.Join(t.TempDir(), "device.json"), protocol.NewID())
+	require.NoError(t, store("1", func(s *client.Spending) { s.Spent, s.Cluster = 3*charge, countedCluster }))
+
+	// The restore loses two of three contributions, and another device adds one, so one remains.
+	p := newTestPhone(t)
+	p.recordedSpending.Store(2 * charge)
+	p.mock.runLocked(func() { p.spentSinceRestore = map[string]uint64{string(countedCluster[:]): charge} })
+	participant := p.grantSharedBudget(store, true)
+	mustSucceed(participant.Participate(t.Context()))
+	p.recordedSpending.Add(charge)
+	_, err := participant.Participate(t.Context())
+	require.ErrorIs(t, err, client.ErrBudgetExhausted)
+}
+
 func TestAbortedRoundsSpendNoSharedBudget(t *testing.T) {
 	t.Parallel()
 	p := newTestPhone(t)

@@ -29,6 +29,8 @@ type ListDeviceMandatesRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The hashes of terms that the device has. Their signed_terms then have only version and hash.
 	KnownTermsHashes [][]byte `protobuf:"bytes,4,rep,name=known_terms_hashes,json=knownTermsHashes,proto3" json:"known_terms_hashes,omitempty"`
+	// The cluster ID of the device's own count of the spent budget, if a restore has replaced it. It requests spent_since_restore.
+	CountedClusterId []byte `protobuf:"bytes,5,opt,name=counted_cluster_id,json=countedClusterId,proto3" json:"counted_cluster_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *ListDeviceMandatesRequest) GetKnownTermsHashes() [][]byte {
 	return nil
 }
 
+func (x *ListDeviceMandatesRequest) GetCountedClusterId() []byte {
+	if x != nil {
+		return x.CountedClusterId
+	}
+	return nil
+}
+
 type DeviceMandate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Grant    *SignedPayload         `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -103,8 +112,11 @@ type DeviceMandate struct {
 	Coverage        Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
 	RoundDurationMs uint32   `protobuf:"varint,7,opt,name=round_duration_ms,json=roundDurationMs,proto3" json:"round_duration_ms,omitempty"`
 	StudyName       string   `protobuf:"bytes,8,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of spent that follows the restore that replaced counted_cluster_id, or the last
+	// restore if the patient's history has no such one. 0 if the request has no counted_cluster_id.
+	SpentSinceRestore uint64 `protobuf:"varint,9,opt,name=spent_since_restore,json=spentSinceRestore,proto3" json:"spent_since_restore,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeviceMandate) Reset() {
@@ -193,6 +205,13 @@ func (x *DeviceMandate) GetStudyName() string {
 	return ""
 }
 
+func (x *DeviceMandate) GetSpentSinceRestore() uint64 {
+	if x != nil {
+		return x.SpentSinceRestore
+	}
+	return 0
+}
+
 // ListDeviceMandatesResponse has only cluster if the patient is unknown or has no such mandate.
 type ListDeviceMandatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,14 +288,15 @@ var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\n" +
-	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xa5\x01\n" +
+	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xd3\x01\n" +
 	"\x19ListDeviceMandatesRequest\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12,\n" +
-	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\"\xbe\x02\n" +
+	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\x12,\n" +
+	"\x12counted_cluster_id\x18\x05 \x01(\fR\x10countedClusterId\"\xee\x02\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
@@ -286,7 +306,8 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12*\n" +
 	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\x12\x1d\n" +
 	"\n" +
-	"study_name\x18\b \x01(\tR\tstudyName\"\xf4\x01\n" +
+	"study_name\x18\b \x01(\tR\tstudyName\x12.\n" +
+	"\x13spent_since_restore\x18\t \x01(\x04R\x11spentSinceRestore\"\xf4\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +

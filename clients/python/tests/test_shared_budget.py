@@ -6,7 +6,8 @@ from unittest.mock import Mock
 import pytest
 from conftest import TERMS
 
-from fedfence import BudgetExhaustedError, UnavailableError
+from fedfence import BudgetExhaustedError, UnavailableError, spending
+from fedfence.encoding import encode_base64
 
 
 @pytest.fixture(params=["later grant", "two devices"])
@@ -24,7 +25,7 @@ def mandate(request, cluster, patient):
 def charge_budget(patient, mandate, recorded_count):
     """Return the number of ledger reads. If `recorded_count` is None, the ledger is unavailable."""
     privacy = mandate.terms.privacy
-    result = UnavailableError() if recorded_count is None else recorded_count * privacy.charge
+    result = UnavailableError() if recorded_count is None else (recorded_count * privacy.charge, 0)
     patient.spending_file._fetch_recorded_spending = fetch_spending = Mock(side_effect=[result])
     patient.spending_file.charge_budget(mandate, privacy)
     return fetch_spending.call_count
@@ -39,6 +40,22 @@ def test_other_devices_charges_do_not_cancel_those_that_a_restore_lost(patient, 
     with pytest.raises(BudgetExhaustedError):
         charge_budget(patient, mandate, 4)
     assert read_counts == [1, 0 if is_later else 1]
+
+
+def test_charges_since_a_restore_do_not_cancel_lost_ones(patient, mandate, monkeypatch):
+    spending_file, privacy = patient.spending_file, mandate.terms.privacy
+    counted_cluster_id = spending_file._client.cluster_id
+    for _ in range(2):
+        spending_file.charge_budget(mandate, privacy)
+    # The restore loses both contributions, and another device adds two, so one remains.
+    counts = [dict.fromkeys(("spent", "spentSinceRestore"), str(count * privacy.charge)) for count in (2, 3)]
+    monkeypatch.setattr(spending, "find_listed_mandate", Mock(side_effect=counts))
+    spending_file._client = client = Mock(cluster_id=b"r" * 16)
+    spending_file.charge_budget(mandate, privacy)
+    with pytest.raises(BudgetExhaustedError):
+        spending_file.charge_budget(mandate, privacy)
+    requested_ids = [call.args[1].get("countedClusterId") for call in client.call_ledger.call_args_list]
+    assert requested_ids == [encode_base64(counted_cluster_id), None]
 
 
 def test_failed_reads_and_aborted_rounds_spend_no_budget(patient, mandate):

@@ -29,7 +29,7 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 	}
 	nowMs := s.ledger.GetState().TimeMs
 	response, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
-		return r.ListDeviceMandates(patient, key, nowMs)
+		return r.ListDeviceMandates(ctx, patient, key, nowMs, request.GetCountedClusterId())
 	})
 	for _, mandate := range response.GetMandates() {
 		terms := mandate.GetSignedTerms()

@@ -142,7 +142,7 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 			mandate = s.grantMandate()
 			s.requireAccepted(s.newPublication(mandate))
 			s.requireFenced(mandate)
-			listed, err := s.ledger.ListDeviceMandates(protocol.PatientID{}, s.key, 0)
+			listed, err := s.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, s.key, 0, nil)
 			require.NoError(t, err)
 			require.EqualValues(t, 30, listed.Mandates[0].Spent)
 			require.Equal(t, fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED, listed.Mandates[0].Coverage)

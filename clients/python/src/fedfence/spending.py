@@ -23,11 +23,18 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 
 
 def list_device_mandates(
-    client: Client, patient_id: bytes, device_key: PrivateKey, known_terms_hashes: Iterable[bytes] = (), **limits: Any
+    client: Client,
+    patient_id: bytes,
+    device_key: PrivateKey,
+    known_terms_hashes: Iterable[bytes] = (),
+    counted_cluster_id: bytes = b"",
+    **limits: Any,
 ) -> JsonObject:
     """The response omits the documents of `known_terms_hashes`. `limits` are those of Client.call_ledger."""
     signature = device_key.sign_message(encode_mandate_request(client.cluster_id, patient_id, device_key.public_key))
     fields = {"patientId": patient_id, "deviceKey": device_key.public_key, "signature": signature}
+    if counted_cluster_id:
+        fields["countedClusterId"] = counted_cluster_id
     request: JsonObject = {key: encode_base64(value) for key, value in fields.items()}
     request["knownTermsHashes"] = list(map(encode_base64, known_terms_hashes))[:MAX_STUDY_COUNT]
     return client.call_ledger("DeviceService/ListDeviceMandates", request, **limits)
@@ -99,17 +106,23 @@ class SpendingFile:
             is_restored = spending.spent > 0 and spending.cluster_id != cluster_id
             # Aborted rounds cost nothing, so they must not end the patient's participation.
             needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
-        recorded, has_ledger_count = 0, needs_ledger_count
+        recorded, spent_since_restore, has_ledger_count = 0, 0, needs_ledger_count
         if needs_ledger_count:
             check_cancellation = limits.get("check_cancellation", lambda: None)
-            recorded = self._fetch_recorded_spending(mandate, check_cancellation=check_cancellation)
+            with report_malformed(f"privacy budget file {self._path}"):
+                counted_cluster_id = bytes.fromhex(spending.cluster_id) if is_restored else b""
+            recorded, spent_since_restore = self._fetch_recorded_spending(
+                mandate, counted_cluster_id, check_cancellation=check_cancellation
+            )
         elif spending.may_lack_charges(mandate):
             # The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
             with suppress(UnavailableError, RejectionError):
-                recorded, has_ledger_count = self._fetch_recorded_spending(mandate, **limits), True
+                (recorded, _), has_ledger_count = self._fetch_recorded_spending(mandate, **limits), True
         with self._update_spending(mandate) as spending:
-            if is_restored:
-                spending.unrecorded = max(spending.unrecorded, spending.spent - recorded)
+            if is_restored and spending.cluster_id != cluster_id:
+                # `spent` lacks the charges of other devices since the restore, so they must not cancel lost ones.
+                spent_at_restore = max(0, recorded - spent_since_restore)
+                spending.unrecorded = max(spending.unrecorded, spending.spent - spent_at_restore)
             if needs_ledger_count:
                 spending.spent = recorded + spending.unrecorded
             if has_ledger_count:
@@ -133,10 +146,15 @@ class SpendingFile:
         with self._update_spending(mandate) as spending:
             _check_budget(privacy, recorded + spending.unrecorded)
 
-    def _fetch_recorded_spending(self, mandate: Mandate, **limits: Any) -> int:
-        response = list_device_mandates(self._client, self._patient_id, self._device_key, **limits)
+    def _fetch_recorded_spending(
+        self, mandate: Mandate, counted_cluster_id: bytes = b"", **limits: Any
+    ) -> tuple[int, int]:
+        """Return the ledger's count, and its part since the restore that replaced `counted_cluster_id`."""
+        response = list_device_mandates(
+            self._client, self._patient_id, self._device_key, (), counted_cluster_id, **limits
+        )
         if listed := find_listed_mandate(response, mandate.grant.study_id):
-            return get_integer(listed, "spent")
+            return get_integer(listed, "spent"), get_integer(listed, "spentSinceRestore")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
 
     def record_signed_columns(
