@@ -5,7 +5,7 @@
 - **Symptom:** A round selects less than 99% in its first half. Such runs fell from 11 to 3 in the first 2,000 workloads, from 42 to 17 in the first 6,000, and from 29 to 13 in 4,000 more that were not used for the fixes.
 - **Cause:** See the tables.
 - **Fix:** Seven of ten causes. Failed attempts, in the first 6,000 workloads: moving a repeated appointment only away from the round's start left 44 short runs. Moving it to a fifth of the round, with a shorter window for small studies, left 17, two of them with larger deficits. The margin in every study failed three other tests. A margin for the refusals of other aggregators changed no result, and nor did standby at three standard deviations.
-- **Test:** Both tests also run seeds that failed before. `TestKnownBugShortCohortsInRandomWorkloads` expects five seeds to fail. `-jitter-seed-count` varies the appointments and the retry delays, which now come from the aggregator's own code. `TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit` fails without the repeated recount.
+- **Test:** Both tests also run seeds that failed before. `TestKnownBugShortCohortsInRandomWorkloads` expects six seeds to fail. `-jitter-seed-count` varies the appointments and the retry delays, which now come from the aggregator's own code. `TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit` fails without the repeated recount.
 - **Cost:** In a study's first rounds, and while always-on devices are absent, turns leave up to half of the window free. By calculation, that raises the peak rate of check-ins by up to 2.4 times in rounds of about 1 s, and by 8% for a turn ten rounds of 30 s ahead. Check-ins per selection stayed at 1.30.
 
 ## Fixed causes
@@ -27,3 +27,18 @@
 | A study needs every online patient, and one revokes between the round's quarter, where supply is counted, and the appointment | 239, 942 | All appointments would have to fit between the margin and the quarter |
 | In rounds of about 1 s, an appointment that is missed many times drifts out of the first half | 2657, 4427 | An offline device cannot learn when rounds open |
 | A storm takes more patients than the standby replaces. This was not traced | 2111 | Overbooking is [limited](../full-cohorts.md#dropped) to 1.25 cohorts |
+| Not traced | 189 | |
+
+## Tests that depend on their seeds
+
+These simulations are deterministic and pass with their own seeds. With 12 other seed offsets they fail as follows, both before and after the
+[fix for late devices](polling-gains-turns-among-late-devices.md). The failures were not traced, and those of polling may belong to [its open bug](polling-gains-turns-in-large-cohorts.md).
+
+| Test | Failures of 12 |
+| --- | --- |
+| `TestCohortOfMostPatientsFillsWithAFewDevicesOffline` | 8 |
+| `TestCohortsFillAfterAChangeOfTheRoundDuration` | 7 |
+| `TestCohortsFillWithinThreeRoundsOfALongShortage` | 4 |
+| `TestPollingGainsAtMostTwoTurnsInACohortOfMostPatients` | 4 |
+| `TestPollingOrLyingGainsAtMostTwoTurns` | 3 |
+| `TestCohortFillsSoonAfterMostDevicesGoOffline` | 3 |

@@ -9,7 +9,7 @@ import (
 
 // This is an expected failure: it passes while journal/bugs/short-cohorts-in-random-workloads.md is open.
 func TestKnownBugShortCohortsInRandomWorkloads(t *testing.T) {
-	for _, seed := range []uint64{239, 942, 2111, 2657, 3476} {
+	for _, seed := range []uint64{189, 239, 942, 2111, 2657, 3476} {
 		runs := runRandomWorkload(seed)
 		e := runs[len(runs)-1]
 		isShort := func(r roundResult) bool { return 100*r.firstHalfCount < 99*min(e.cohortSize, r.supply) }
