@@ -1,10 +1,12 @@
 """A device's count of a privacy budget that the patient's other devices spend too."""
 
+import threading
+import time
 from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
-from conftest import TERMS
+from conftest import TERMS, TIMEOUT_SECONDS
 
 from fedfence import BudgetExhaustedError, UnavailableError, spending
 from fedfence.encoding import encode_base64
@@ -64,3 +66,26 @@ def test_failed_reads_and_aborted_rounds_spend_no_budget(patient, mandate):
         charge_budget(patient, mandate, recorded_count)
     with pytest.raises(BudgetExhaustedError):
         charge_budget(patient, mandate, 5)
+
+
+def test_optional_read_does_not_delay_the_charge_beyond_its_deadline(patient, mandate, monkeypatch):
+    charge_event, response_event = threading.Event(), threading.Event()
+
+    def respond_after_charge(*_):
+        charge_event.wait(TIMEOUT_SECONDS)
+        response_event.set()
+        raise TimeoutError
+
+    with monkeypatch.context() as patch:
+        patch.setattr("fedfence.connection.Connection.post_request", respond_after_charge)
+        patient.spending_file.charge_budget(mandate, mandate.terms.privacy, deadline=time.monotonic() + 0.5)
+    has_waited = response_event.is_set()
+    charge_event.set()
+    assert not has_waited
+
+
+def test_read_of_the_spent_budget_omits_stored_terms(patient, mandate, monkeypatch):
+    monkeypatch.setattr(spending, "find_listed_mandate", find_mandate := Mock(wraps=spending.find_listed_mandate))
+    patient.spending_file.charge_budget(mandate, mandate.terms.privacy)
+    (listed,) = find_mandate.call_args.args[0]["mandates"]
+    assert "document" not in listed["signedTerms"]

@@ -4,10 +4,10 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import wait
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any
 
 from fedfence.code_errors import unwrap_client
 from fedfence.columns_file import FieldColumns, merge_columns
@@ -34,6 +34,7 @@ from fedfence.session import Selection
 from fedfence.spending import find_listed_mandate, list_device_mandates
 from fedfence.terms import Terms
 from fedfence.training import ClientCall, FitClient, Scalar, Update, encode_answer
+from fedfence.transport import start_thread
 from fedfence.watchdog import Watchdog
 
 RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
@@ -47,8 +48,6 @@ _OPTIONAL_READ_TIMEOUT_SECONDS = 5
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
 _OTHER_CRITERIA_MESSAGE = "participant was built for other eligibility criteria: select the records and build it again"
 
-_Result = TypeVar("_Result")
-
 
 @contextmanager
 def report_unreadable_mandates() -> Iterator[None]:
@@ -61,20 +60,6 @@ def report_unreadable_mandates() -> Iterator[None]:
 def build_read_limits(deadline: float, check_cancellation: Callable[[], None]) -> dict[str, Any]:
     """Return the keyword arguments of Client.call_ledger for a read within a session."""
     return {"deadline": deadline, "retry_budget": MANDATE_READ_ATTEMPT_COUNT, "check_cancellation": check_cancellation}
-
-
-def start_thread(function: Callable[[], _Result]) -> Future[_Result]:
-    """Unlike an executor's thread, this one does not delay the exit of the process."""
-    future: Future[_Result] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, daemon=True).start()
-    return future
 
 
 @dataclass(frozen=True)

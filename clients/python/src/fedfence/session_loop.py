@@ -21,7 +21,6 @@ from fedfence.contributor import (
     build_read_limits,
     build_timeout_error,
     report_unreadable_mandates,
-    start_thread,
 )
 from fedfence.errors import (
     BudgetExhaustedError,
@@ -38,6 +37,7 @@ from fedfence.schedule import LINKING_PERIOD_SECONDS, LINKING_READ_SECONDS, Sche
 from fedfence.schedule_file import decode_schedule, encode_schedule
 from fedfence.session import CheckInResult, Selection, Session
 from fedfence.training import Update
+from fedfence.transport import start_thread
 
 # After this time, a device looks again for its first record, or resends a pending revocation.
 _LOCAL_RETRY_SECONDS = 15

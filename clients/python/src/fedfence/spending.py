@@ -1,6 +1,8 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
+import time
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import wait
 from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -18,6 +20,7 @@ from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
 from fedfence.state_store import StateStore
 from fedfence.terms import Terms
+from fedfence.transport import start_thread
 
 _LOCK_TIMEOUT_SECONDS = 10.0
 
@@ -107,8 +110,8 @@ class SpendingFile:
             # Aborted rounds cost nothing, so they must not end the patient's participation.
             needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
         recorded, spent_since_restore, has_ledger_count = 0, 0, needs_ledger_count
+        check_cancellation = limits.get("check_cancellation", lambda: None)
         if needs_ledger_count:
-            check_cancellation = limits.get("check_cancellation", lambda: None)
             with report_malformed(f"privacy budget file {self._path}"):
                 counted_cluster_id = bytes.fromhex(spending.cluster_id) if is_restored else b""
             recorded, spent_since_restore = self._fetch_recorded_spending(
@@ -116,8 +119,12 @@ class SpendingFile:
             )
         elif spending.may_lack_charges(mandate):
             # The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
-            with suppress(UnavailableError, RejectionError):
-                (recorded, _), has_ledger_count = self._fetch_recorded_spending(mandate, **limits), True
+            # Client.call_ledger continues a running attempt after `deadline`, so another thread makes the call.
+            future = start_thread(lambda: self._fetch_recorded_spending(mandate, **limits))
+            if wait([future], limits["deadline"] - time.monotonic() if "deadline" in limits else None).done:
+                with suppress(UnavailableError, RejectionError):
+                    (recorded, _), has_ledger_count = future.result(), True
+            check_cancellation()
         with self._update_spending(mandate) as spending:
             if is_restored and spending.cluster_id != cluster_id:
                 # `spent` lacks the charges of other devices since the restore, so they must not cancel lost ones.
@@ -150,8 +157,9 @@ class SpendingFile:
         self, mandate: Mandate, counted_cluster_id: bytes = b"", **limits: Any
     ) -> tuple[int, int]:
         """Return the ledger's count, and its part since the restore that replaced `counted_cluster_id`."""
+        known_hashes = [terms.compute_hash() for terms in self._store.load_state(skips_errors=True).round_ms_by_terms]
         response = list_device_mandates(
-            self._client, self._patient_id, self._device_key, (), counted_cluster_id, **limits
+            self._client, self._patient_id, self._device_key, known_hashes, counted_cluster_id, **limits
         )
         if listed := find_listed_mandate(response, mandate.grant.study_id):
             return get_integer(listed, "spent"), get_integer(listed, "spentSinceRestore")

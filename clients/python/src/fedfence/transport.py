@@ -9,6 +9,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import closing
 from dataclasses import dataclass
 from typing import TypeVar
@@ -71,6 +72,20 @@ def sleep_until(deadline: float, check_cancellation: Callable[[], None]) -> None
     while (remaining := deadline - time.monotonic()) > 0:
         check_cancellation()
         time.sleep(min(remaining, _POLL_SECONDS))
+
+
+def start_thread(function: Callable[[], _Result]) -> Future[_Result]:
+    """Unlike an executor's thread, this one does not delay the exit of the process."""
+    future: Future[_Result] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
 
 
 def _double_duration(seconds: float, doubling_count: int) -> float:
