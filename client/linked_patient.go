@@ -53,6 +53,12 @@ func (l *LinkedPatient) checkPairingLocked() (err error) {
 	return err
 }
 
+func (l *LinkedPatient) checkPairing() error {
+	l.Patient.mutex.Lock()
+	defer l.Patient.mutex.Unlock()
+	return l.checkPairingLocked()
+}
+
 // NewLinkedPatient returns the patient of a pairing code, with the mandates that the device has stored.
 // If the device has an identity.Device, pass its DeviceKey, which tells whether an earlier release paired it,
 // and whether it is still linked to the patient.
@@ -73,7 +79,7 @@ func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption)
 	_, err := l.fetchMandates(ctx, options)
 	storageErr := l.Patient.saveState(jsonfile.LockTimeout)
 	l.Patient.recordMandateColumns(l.Patient.ListMandates())
-	if err != nil {
+	if err := cmp.Or(l.checkPairing(), err); err != nil {
 		return nil, err
 	}
 	return l.Patient.ListMandates(), storageErr
@@ -112,6 +118,7 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 // RevokeMandates ends the mandates that name the device, for one study or for protocol.AllStudies, and returns their
 // receipts. Each mandate ends for all of its devices, and only the patient can grant it again. Participants stop
 // before anything is sent. After an error some mandates may be in force, until a later call or session finishes the work.
+// With ErrDeviceUnlinked, the call has affected no mandate of the patient that the device file now names.
 func (l *LinkedPatient) RevokeMandates(ctx context.Context, study uint32, options ...CallOption) ([]*fedfencev1.Receipt, error) {
 	return l.revokeStudy(ctx, RevocationRequest{Study: study}, options)
 }
@@ -142,6 +149,10 @@ func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationReques
 		err = errors.Join(err, storageErr)
 	case storageErr != nil && l.isStoredAsPending(request):
 		err = fmt.Errorf("the mandates have ended, but the revocation is still stored as pending, and could end a later one: %w", storageErr)
+	}
+	// A deleted device file names no other patient.
+	if pairingErr := l.checkPairing(); pairingErr != nil && !errors.Is(pairingErr, os.ErrNotExist) {
+		err = errors.Join(err, pairingErr)
 	}
 	return receipts, err
 }

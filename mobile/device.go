@@ -122,6 +122,15 @@ func (d *Device) LinkPatient(pairingCode string) error {
 	if d.HasPendingRevocation() && d.patient.Load().id != stored.Pairing.Patient {
 		return errors.New("the previous patient has a pending revocation: run a session first")
 	}
+	// Another Device may have linked a patient since this one read the file.
+	var previous pairingFile
+	if jsonfile.ReadValue(d.path, pairingFormatVersion, &previous) == nil && previous.DeviceKey == stored.DeviceKey {
+		if id := previous.Pairing.Patient; id != stored.Pairing.Patient && (!d.IsLinked() || id != d.patient.Load().id) {
+			if err := client.CheckUnlinking(d.path, id); err != nil {
+				return err
+			}
+		}
+	}
 	if err := errors.Join(client.ResetSessionState(d.path), jsonfile.WriteValue(d.path, stored, 0o600)); err != nil {
 		return err
 	}

@@ -158,6 +158,21 @@ func TestSessionFailsAfterAnotherProcessLinksAnotherPatient(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestStaleDeviceNeitherConfirmsNorDiscardsTheNextPatientsRevocation(t *testing.T) {
+	_, startApp := startLinkedDevice(t, "terms: {purpose: research, currency: USD, description: Text.}\nmodel: {architecture: mlp, preset: ecg_beats}", newFixedSource(1))
+	staleDevice, device, timeoutMs := startApp(), startApp(), clustertest.TestTimeout.Milliseconds()
+	pairingCode := protocol.Pairing{Patient: protocol.NewID()}.FormatCode()
+	require.NoError(t, device.LinkPatient(pairingCode))
+	assert.ErrorIs(t, staleDevice.SyncMandates(timeoutMs), client.ErrDeviceUnlinked)
+	assert.ErrorIs(t, staleDevice.RevokeMandates(AllStudies, timeoutMs), client.ErrDeviceUnlinked)
+	require.False(t, staleDevice.HasPendingRevocation())
+
+	require.Error(t, device.RevokeMandates(AllStudies, 0))
+	require.ErrorContains(t, staleDevice.LinkPatient(protocol.Pairing{Patient: protocol.NewID()}.FormatCode()), "pending revocation")
+	require.NoError(t, staleDevice.LinkPatient(pairingCode))
+	require.True(t, staleDevice.HasPendingRevocation())
+}
+
 func TestSignerMustMatchItsP256Key(t *testing.T) {
 	_, err := newKeystoreKey(newTestSigner(t, elliptic.P384()))
 	require.ErrorContains(t, err, "not a P-256 key")

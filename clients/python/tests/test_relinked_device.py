@@ -62,3 +62,16 @@ def test_unlinked_device_retries_its_pending_revocation_and_stops(patient, devic
     finally:
         stop_event.set()
     assert list_states(patient) == ["revoked"]
+
+
+def test_calls_fail_after_another_patient_is_linked(patient, device):
+    link_other_patient(device)
+    for call_method in (device.sync_mandates, device.revoke_mandates):
+        with pytest.raises(NoMandateError, match="no longer linked"):
+            call_method()
+    assert list_states(patient) == ["revoked"]
+
+
+def test_revocation_succeeds_without_the_device_file(device):
+    delete_device_file(device)
+    assert len(device.revoke_mandates()) == 1

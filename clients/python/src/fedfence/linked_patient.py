@@ -133,13 +133,18 @@ class LinkedPatient(Revoker):
 
         Each mandate ends for all of its devices, and only the patient can grant it again.
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
+        After a NoMandateError, the call has affected no mandate of the patient that the device file now names.
         """
         # The revocation discards stored mandates, and must not wait for the record of their columns.
         state = self.store.load_state(skips_errors=True)
         try:
-            return self._revoke_study(study)
+            receipts = self._revoke_study(study)
         finally:
             self._record_mandate_columns(state)
+        # A deleted device file names no other patient.
+        if (error := self.find_pairing_error()) and self.path.exists():
+            raise error
+        return receipts
 
     def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
@@ -201,6 +206,8 @@ class LinkedPatient(Revoker):
         if error:
             raise error
         self._record_mandate_columns(self.store.load_state(skips_errors=True))
+        if pairing_error := self.find_pairing_error():
+            raise pairing_error
         return self.list_mandates()
 
     def _record_mandate_columns(self, state: ConsentState) -> None:

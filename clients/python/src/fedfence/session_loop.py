@@ -238,6 +238,9 @@ class SessionLoop:
         try:
             if isinstance(self._patient, LinkedPatient):
                 self._patient.sync_mandates(**build_read_limits(deadline, self._check_stop))
+        except NoMandateError:
+            # _adopt_mandates reports an unlinked patient, after any pending revocation.
+            pass
         except (UnavailableError, RejectionError) as error:
             # NoMandateError would report the end of a mandate that the device has never read.
             has_no_file = isinstance(self._patient, LinkedPatient) and not self._patient.mandates_file.path.exists()

@@ -1,0 +1,9 @@
+# A process that opened the device before a new pairing confirms a revocation that ends nothing
+
+- **Status:** fixed
+- **Found by:** an independent tester, a model.
+- **Symptom:** After another process had linked patient B, `RevokeMandates` succeeded, B's mandate stayed active, and the next session uploaded 4 updates. `LinkPatient` also succeeded while B had a pending revocation, which no session then sent.
+- **Cause:** Only sessions reported [a changed pairing](relinked-device-trains-for-previous-patient.md). `mobile.Device.LinkPatient` checked the revocations of the patient in memory, not of the one in `device.json`.
+- **Fix:** `SyncMandates` and `RevokeMandates` return `ErrDeviceUnlinked`, and Python raises a `NoMandateError`. The previous patient's revocation is still sent. `LinkPatient` also checks the stored patient.
+- **Test:** `TestStaleDeviceNeitherConfirmsNorDiscardsTheNextPatientsRevocation` and `test_calls_fail_after_another_patient_is_linked`.
+- **Cost:** One more file read per call. If the device file exists but is unreadable, an acknowledged revocation returns an error.
