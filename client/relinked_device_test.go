@@ -78,3 +78,24 @@ func TestUnlinkedDeviceSendsItsPendingRevocationAndStops(t *testing.T) {
 	require.Empty(t, mustSucceed(p.listMandates(ctx, nil)).GetMandates())
 	require.NoError(t, client.CheckUnlinking(path, p.pairing.Patient))
 }
+
+func TestKeyThatPrecedesThePairingDetectsAnotherPatient(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	path := filepath.Join(p.directory, "device.json")
+	file := mustSucceed(identity.Lock(t.Context(), path))
+	defer file.Unlock()
+	devices := []*identity.Device{mustSucceed(file.CreateDevice(protocol.Ed25519)), mustSucceed(identity.LoadDevice(path))}
+	requireSyncError := func(expected error) {
+		for _, device := range devices {
+			device.Pairing = &p.pairing
+			_, err := mustSucceed(device.NewLinkedPatient(p.mock.newClient(t, client.Options{}))).SyncMandates(t.Context())
+			require.ErrorIs(t, err, expected)
+		}
+	}
+	requireSyncError(nil)
+	require.NoError(t, file.LinkDevice(p.pairing))
+	requireSyncError(nil)
+	require.NoError(t, file.LinkDevice(protocol.Pairing{Patient: protocol.NewID()}))
+	requireSyncError(client.ErrDeviceUnlinked)
+}

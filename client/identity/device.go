@@ -45,9 +45,9 @@ func LoadDevice(path string) (*Device, error) {
 	device.DeviceKey.hasUnrecordedMandates = device.Pairing != nil && !device.RecordsColumns
 	if device.Pairing != nil {
 		device.DeviceKey.pairedPatient = device.Pairing.Patient
-		if device.DeviceKey.devicePath, err = filepath.Abs(path); err != nil {
-			return nil, fmt.Errorf("resolve device file path: %w", err)
-		}
+	}
+	if device.DeviceKey.devicePath, err = filepath.Abs(path); err != nil {
+		return nil, fmt.Errorf("resolve device file path: %w", err)
 	}
 	return device, nil
 }
@@ -73,8 +73,10 @@ func (f *File) CreateDevice(algorithm protocol.Algorithm) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	device := &Device{FormatVersion: deviceFormatVersion, DeviceKey: Key{PrivateKey: key}, path: f.path}
-	return device, f.writeDevice(device)
+	if err := f.writeDevice(&Device{FormatVersion: deviceFormatVersion, DeviceKey: Key{PrivateKey: key}}); err != nil {
+		return nil, err
+	}
+	return LoadDevice(f.path)
 }
 
 // LinkDevice replaces the pairing of an existing device file.

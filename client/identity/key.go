@@ -13,21 +13,25 @@ import (
 type Key struct {
 	*protocol.PrivateKey
 	hasUnrecordedMandates bool
-	// devicePath and pairedPatient are set for the key of a linked device file.
+	// devicePath is set for the key of a device file, and pairedPatient if that file was linked when it was loaded.
 	devicePath    string
 	pairedPatient protocol.PatientID
 }
 
-// CheckPairing returns an error if the key was loaded from a device file that linked it to patient, and that no longer does.
+// CheckPairing returns an error if the key belongs to a device file that is unreadable, has lost its pairing, or has another key or patient.
 func (k Key) CheckPairing(patient protocol.PatientID) error {
-	if k.devicePath == "" || k.pairedPatient != patient {
+	if k.devicePath == "" {
 		return nil
 	}
 	stored, err := LoadDevice(k.devicePath)
-	if err == nil && (stored.DeviceKey.pairedPatient != patient || stored.DeviceKey.Seed() != k.Seed()) {
+	if err != nil {
+		return err
+	}
+	isNeverLinked := stored.Pairing == nil && k.pairedPatient == protocol.PatientID{}
+	if !isNeverLinked && stored.DeviceKey.pairedPatient != patient || stored.DeviceKey.Seed() != k.Seed() {
 		return fmt.Errorf("%s has another pairing_code or device_key", k.devicePath)
 	}
-	return err
+	return nil
 }
 
 // HasUnrecordedMandates reports whether the key is that of a device file which was paired by a release without FILE.columns.
