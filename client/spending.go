@@ -152,7 +152,7 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 		if listed, err = t.fetchRecordedSpending(ctx, countedClusterID); err != nil {
 			return err
 		}
-	} else if spending.mayLackCharges(t.mandate) {
+	} else if t.mayLackCharges(spending) {
 		// The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
 		readCtx, cancel := context.WithTimeout(ctx, min(optionalReadTimeout, time.Until(t.deadline)/4))
 		defer cancel()
@@ -189,8 +189,8 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 }
 
 // mayLackCharges reports whether another device can have contributed since the last read of the ledger's count.
-func (s Spending) mayLackCharges(mandate Mandate) bool {
-	return len(mandate.Grant.DeviceKeys) > 1 || mandate.Grant.PreviousPosition > 0 && s.CountedPosition != mandate.Position
+func (t *turn[F]) mayLackCharges(s Spending) bool {
+	return len(t.mandate.Grant.DeviceKeys) > 1 || t.Patient.getEarlierGrantLimit(t.mandate) > 0 && s.CountedPosition != t.mandate.Position
 }
 
 func (t *turn[F]) fetchRecordedSpending(ctx context.Context, countedClusterID []byte, options ...CallOption) (*fedfencev1.DeviceMandate, error) {

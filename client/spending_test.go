@@ -121,3 +121,21 @@ func TestDeviceWithASharedBudgetContributesWithoutTheLedger(t *testing.T) {
 	})
 	require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
 }
+
+func TestFirstGrantAfterARestoreReadsTheSpentBudgetOnce(t *testing.T) {
+	t.Parallel()
+	p, charge := newTestPhone(t), newPrivateTerms().Privacy.Charge
+	p.mock.runLocked(func() { p.mock.cluster.PreviousIDs = []protocol.ClusterID{protocol.NewID()} })
+	p.recordedSpending.Store(2 * charge)
+	request, terms := newGrantRequest(p.deviceKey), newPrivateTerms()
+	terms.Privacy.Budget = 5 * charge
+	request.Terms.Document = p.mock.setRoundTerms(t, terms)
+	mustSucceed(p.portal.Grant(t.Context(), request))
+	participant, store := p.syncColumns(), client.NewSpendingStore(filepath.Join(t.TempDir(), "device.json"), protocol.NewID())
+	participant.Patient.PersistSpendingWith(store)
+	for range 2 {
+		mustSucceed(participant.Participate(t.Context()))
+	}
+	require.NoError(t, store("1", func(s *client.Spending) { require.Equal(t, 4*charge, s.Spent) }))
+	p.requireCounts(2, 2)
+}

@@ -89,3 +89,12 @@ def test_read_of_the_spent_budget_omits_stored_terms(patient, mandate, monkeypat
     patient.spending_file.charge_budget(mandate, mandate.terms.privacy)
     (listed,) = find_mandate.call_args.args[0]["mandates"]
     assert "document" not in listed["signedTerms"]
+
+
+def test_first_grant_after_a_restore_reads_the_spent_budget_once(patient, mandate, monkeypatch):
+    grant = replace(mandate.grant, previous_position=0, device_keys=mandate.grant.device_keys[:1])
+    first = replace(mandate, grant=grant)
+    assert charge_budget(patient, first, 0) == 0
+    monkeypatch.setattr(patient.client, "previous_cluster_ids", [b"p" * 16])
+    assert [charge_budget(patient, first, count) for count in (3, 4)] == [1, 0]
+    assert patient.spending_file.may_be_exhausted(first, first.terms.privacy)

@@ -29,7 +29,7 @@ from fedfence.receipt import Receipt, send_write
 from fedfence.revocations import RevocationDirectory, RevocationRequest, RevokedMandate
 from fedfence.revoker import Revoker
 from fedfence.schedule_file import ScheduleFile
-from fedfence.spending import SpendingFile, list_device_mandates
+from fedfence.spending import SpendingFile, get_earlier_grant_limit, list_device_mandates
 from fedfence.state_store import StateStore
 from fedfence.terms import Terms
 
@@ -217,21 +217,14 @@ class LinkedPatient(Revoker):
             with suppress(InvalidDataError, OSError):
                 if (mandate := state.get_mandate(study_id)) and (terms := mandate.terms):
                     timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(state.studies)
-                    is_first = self._has_unrecorded_mandates and not self._get_earlier_grant_limit(mandate)
+                    is_first = self._has_unrecorded_mandates and not get_earlier_grant_limit(self.client, mandate)
                     columns = merge_columns(terms.columns, COMPLETE_COLUMNS if is_first else {})
                     self.spending_file.record_signed_columns(study_id, columns, timeout_seconds)
-
-    def _get_earlier_grant_limit(self, mandate: Mandate) -> int:
-        """Return an upper bound on the position of the patient's earlier grants for the study, or 0 if there is none.
-
-        The first grant after a restore has the previous position 0, whatever preceded it.
-        """
-        return mandate.grant.previous_position or (mandate.position if self.client.previous_cluster_ids else 0)
 
     def complete_columns(self, mandate: Mandate, columns: FieldColumns, **limits: Any) -> FieldColumns:
         """Add the columns of all terms that an unrecorded grant can have signed. It calls the ledger once per study."""
         is_complete = not self._has_unrecorded_mandates or COMPLETE_COLUMNS.keys() <= columns.keys()
-        grant, position_limit = mandate.grant, self._get_earlier_grant_limit(mandate)
+        grant, position_limit = mandate.grant, get_earlier_grant_limit(self.client, mandate)
         if is_complete or not columns or not position_limit:
             return columns
         request = {"studyId": grant.study_id, "firstVersion": 1}

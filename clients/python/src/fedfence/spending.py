@@ -50,6 +50,14 @@ def find_listed_mandate(response: JsonObject, study_id: int) -> JsonObject | Non
     )
 
 
+def get_earlier_grant_limit(client: Client, mandate: Mandate) -> int:
+    """Return an upper bound on the position of the patient's earlier grants for the study, or 0 if there is none.
+
+    The first grant after a restore has the previous position 0, whatever preceded it.
+    """
+    return mandate.grant.previous_position or (mandate.position if client.previous_cluster_ids else 0)
+
+
 @dataclass
 class _Spending:
     # Counts every upload until the ledger shows that no version includes it. It also has
@@ -64,10 +72,10 @@ class _Spending:
     # The position of the mandate under which the device last read the ledger's count.
     counted_position: int = 0
 
-    def may_lack_charges(self, mandate: Mandate) -> bool:
+    def may_lack_charges(self, client: Client, mandate: Mandate) -> bool:
         """Return whether another device can have contributed since the last read of the ledger's count."""
-        grant = mandate.grant
-        return len(grant.device_keys) > 1 or (grant.previous_position > 0 and self.counted_position != mandate.position)
+        may_follow_grant = get_earlier_grant_limit(client, mandate) > 0
+        return len(mandate.grant.device_keys) > 1 or (may_follow_grant and self.counted_position != mandate.position)
 
 
 class SpendingFile:
@@ -117,7 +125,7 @@ class SpendingFile:
             recorded, spent_since_restore = self._fetch_recorded_spending(
                 mandate, counted_cluster_id, check_cancellation=check_cancellation
             )
-        elif spending.may_lack_charges(mandate):
+        elif spending.may_lack_charges(self._client, mandate):
             # The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
             # Client.call_ledger continues a running attempt after `deadline`, so another thread makes the call.
             future = start_thread(lambda: self._fetch_recorded_spending(mandate, **limits))
