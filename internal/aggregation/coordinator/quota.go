@@ -99,6 +99,11 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	ready := presence.ListReady()
 	c.mu.Lock()
 	q := c.getOpenQuotaLocked(study)
+	if _, isListed := presence.FindAggregator(c.config.Name); q.inherited && !isListed {
+		// The view can precede the first heartbeat's reply. A recount would then ask no aggregator, and find the whole cohort unused.
+		c.mu.Unlock()
+		return nil, ErrNotCoordinating
+	}
 	usage := request.GetUsage()
 	if s := q.shares[usage.GetProcessId()]; usage.GetSelectedCount() < s.limit && usage.GetReturnCount() <= s.returnCount {
 		// The request repeats one that was answered.

@@ -138,3 +138,28 @@ func TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit(t *testing.T) {
 		require.Equal(t, !isQuotaUsed, response.GetCohortFull())
 	}
 }
+
+func TestRestartedCoordinatorGrantsNoQuotaBeforeItsFirstHeartbeat(t *testing.T) {
+	const cohortSize = 100
+	for name, usage := range map[string]*fedfencev1.QuotaUsage{
+		"empty disk":   {ProcessId: 2, HasLostState: true},
+		"saved limits": {ProcessId: 2, KnownLimits: []*fedfencev1.QuotaLimit{{ProcessId: 1, SelectedLimit: cohortSize}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newOversubscribedCoordinator(t, &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": usage}}, cohortSize)
+			// This LeaderTenureMs empties the presence, which is its state before the first heartbeat.
+			heartbeat := &fedfencev1.HeartbeatResponse{LeaderTenureMs: 3_600_000}
+			c.config.View.ConfirmFreshness(heartbeat, time.Time{}, time.Time{})
+			request := &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: &fedfencev1.QuotaUsage{ProcessId: 3}}
+			_, err := c.GrantQuota(t.Context(), request)
+			require.ErrorIs(t, err, ErrNotCoordinating)
+
+			heartbeat.Aggregators = []*fedfencev1.AggregatorPresence{{Name: "successor"}}
+			c.config.View.ConfirmFreshness(heartbeat, time.Time{}, time.Time{})
+			response, err := c.GrantQuota(t.Context(), request)
+			require.NoError(t, err)
+			require.Zero(t, response.GetSelectedLimit())
+			require.True(t, response.GetCohortFull())
+		})
+	}
+}

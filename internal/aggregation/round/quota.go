@@ -104,7 +104,9 @@ func (a *Aggregator) ReturnQuota(request *fedfencev1.ReturnQuotaRequest) *fedfen
 		usage.KnownLimits = known.GetLimits()
 	}
 	round := a.config.View.GetStudy(request.GetStudyId()).GetLastRound()
-	usage.HasLostState = !a.config.HasSavedState && round.GetNumber() == request.GetRound() && round.GetOpenPosition() <= startPosition
+	// startPosition is 0 until the first view is complete.
+	mayPrecedeStart := startPosition == 0 || round.GetNumber() == request.GetRound() && round.GetOpenPosition() <= startPosition
+	usage.HasLostState = !a.config.HasSavedState && mayPrecedeStart
 	if r := a.getRound(request.GetStudyId()); r != nil && r.info.GetNumber() == request.GetRound() {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -61,4 +62,12 @@ func TestUnreachableCoordinatorCountsAsAnOutage(t *testing.T) {
 	f.openContendedRound(2)
 	_, plan := f.getPlan(f.config.View.GetStudy(1), f.now.UnixMilli())
 	require.EqualValues(t, openTimeMs+1000, plan.OutageEndMs)
+}
+
+func TestAggregatorWithoutSavedStateOrAViewReportsLostState(t *testing.T) {
+	for _, hasSavedState := range []bool{false, true} {
+		a := New(Config{Cluster: cluster, View: view.New(), HasSavedState: hasSavedState})
+		usage := a.ReturnQuota(&fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1}).GetUsage()
+		require.Equal(t, !hasSavedState, usage.GetHasLostState())
+	}
 }
