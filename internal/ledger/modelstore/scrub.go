@@ -25,20 +25,48 @@ func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplet
 		return 0, cycleComplete, err
 	}
 	var checkErr error
-	if _, err := s.config.FS.Stat(model.path); err != nil && s.needsLocalCopy(model) && s.repeatRepair(model) {
-		checkErr = s.CheckFiles(ctx, 0) // Losses come together.
+	if _, err := s.config.FS.Stat(model.path); err != nil && s.needsLocalCopy(model) {
+		checkErr = s.recordAbsentFile(ctx, model)
 	}
 	sizeBytes, err = s.verifyModel(ctx, model, 0)
 	return sizeBytes, cycleComplete, cmp.Or(err, checkErr)
 }
 
+// recordAbsentFile checks all files if model counted as stored, because losses are correlated.
+func (s *Store) recordAbsentFile(ctx context.Context, model committedModel) error {
+	if !s.repeatRepair(model) {
+		return nil
+	}
+	return s.CheckFiles(ctx, 0)
+}
+
 func (s *Store) verifyModel(ctx context.Context, model committedModel, checkInterval time.Duration) (sizeBytes int, err error) {
 	data, err := s.readOrRebuildFile(model)
 	if err != nil && !s.isArchived(model) { // Segments have their own scrub.
-		return ScrubBytesPerSecond, s.repairModel(ctx, model, checkInterval)
+		if err = s.repairModel(ctx, model, checkInterval); err != nil && !s.needsLocalCopy(model) && s.needsFile(model) {
+			err = s.repairUnuploadedModel(ctx, model, err)
+		}
+		return ScrubBytesPerSecond, err
 	}
 	s.setMissing(model, false)
 	return len(data), nil
+}
+
+// repairUnuploadedModel counts a model without a verified object as missing, and fetches it. It returns repairErr if no peer supplies it.
+func (s *Store) repairUnuploadedModel(ctx context.Context, model committedModel, repairErr error) (checkErr error) {
+	if _, err := s.config.FS.Stat(model.path); err != nil {
+		checkErr = s.recordAbsentFile(ctx, model) // After setMissing, hasObject would reject an archived object.
+	} else {
+		s.setMissing(model, true)
+	}
+	if s.config.CheckDiskSpace(0) != nil {
+		return repairErr
+	}
+	data, err := s.fetchFromPeers(ctx, model)
+	if err != nil {
+		return repairErr
+	}
+	return cmp.Or(s.storeFetchedModel(model, data), checkErr)
 }
 
 // ScrubObjects checks the objects of the next uploaded models, in a cycle of one call per passInterval.

@@ -1,7 +1,9 @@
 package modelstore
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"testing"
 	"time"
 
@@ -111,4 +113,45 @@ func TestCheckAndScrubCoverModelsThatTheUploadPassed(t *testing.T) {
 		f.requireFiles("head")
 		require.Zero(t, f.CountMissingModels())
 	}
+}
+
+func TestScrubRepairsAnUnuploadedModelWhileTheObjectStoreFails(t *testing.T) {
+	for _, damage := range []string{"absent", "corrupt"} {
+		t.Run(damage, func(t *testing.T) {
+			f, source := newCopyFixture(t)
+			f.config.Objects, f.peers = &objectstoretest.MemoryStore{IsUnreachable: true}, nil
+			if damage == "absent" {
+				require.NoError(t, f.fs.Remove(f.getModelPath(1)))
+			} else {
+				f.overwriteFile(f.getModelPath(1), damage)
+			}
+			require.ErrorIs(t, f.runScrubSteps(t.Context(), 3), objectstore.ErrUnreachable)
+			require.EqualValues(t, 1, f.CountMissingModels())
+			require.Empty(t, f.ListLostModels())
+
+			f.peers = []Peer{source.fetchModel}
+			require.NoError(t, f.runScrubSteps(t.Context(), 3))
+			require.Zero(t, f.CountMissingModels())
+			f.requireFiles(string(initialModel), "first", "head")
+		})
+	}
+}
+
+func TestScrubCountsNoEvictedModelWhileTheObjectStoreFails(t *testing.T) {
+	f, _ := newCopyFixture(t)
+	objects := new(objectstoretest.MemoryStore)
+	f.config.Objects = objects
+	require.NoError(t, f.UploadModels(t.Context()))
+	objects.IsUnreachable = true
+	require.ErrorIs(t, f.runScrubSteps(t.Context(), 3), objectstore.ErrUnreachable)
+	require.Zero(t, f.CountMissingModels())
+	f.requireFiles("head")
+}
+
+func (f *fixture) runScrubSteps(ctx context.Context, stepCount int) (joinedErr error) {
+	for range stepCount {
+		_, _, err := f.ScrubNextModel(ctx)
+		joinedErr = errors.Join(joinedErr, err)
+	}
+	return joinedErr
 }
