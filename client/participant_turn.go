@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -145,7 +146,9 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	ctx, cancelAtDeadline := context.WithDeadline(ctx, t.deadline)
 	defer cancelAtDeadline()
 	if terms.Privacy.IsPrivate() {
-		if err := t.chargeBudget(ctx, terms.Privacy); err != nil {
+		var lateRead sync.WaitGroup
+		defer lateRead.Wait()
+		if err := t.chargeBudget(ctx, terms.Privacy, &lateRead); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -14,6 +15,9 @@ import (
 
 // optionalReadTimeout bounds how long an unreachable ledger delays training.
 const optionalReadTimeout = 5 * time.Second
+
+// lateReadTimeout bounds an optional read that continues during training. A new connection needs three round trips of up to 3 s.
+const lateReadTimeout = 20 * time.Second
 
 // ErrBudgetExhausted means that another contribution would exceed the signed privacy budget.
 var ErrBudgetExhausted = errors.New("patient's privacy budget for the study is spent")
@@ -133,7 +137,8 @@ func (p *Patient) getSpending(study uint32) (spending Spending, err error) {
 
 // chargeBudget counts a contribution before any data is read for it. It follows an
 // assignment, so every earlier round has ended, and the ledger's count is final.
-func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) error {
+// The caller must wait for lateRead after the upload.
+func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy, lateRead *sync.WaitGroup) error {
 	spending, err := t.Patient.getSpending(t.study)
 	if err != nil {
 		return err
@@ -143,6 +148,7 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 	// Aborted rounds cost nothing, so they must not end the patient's participation.
 	needsLedgerCount := isRestored || !privacy.AllowsContribution(spending.Spent)
 	var listed *fedfencev1.DeviceMandate
+	var pendingRead <-chan spendingReadResult
 	hasLedgerCount := needsLedgerCount
 	if needsLedgerCount {
 		var countedClusterID []byte
@@ -154,11 +160,14 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 		}
 	} else if t.mayLackCharges(spending) {
 		// The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
-		readCtx, cancel := context.WithTimeout(ctx, min(optionalReadTimeout, time.Until(t.deadline)/4))
-		defer cancel()
-		listed, err = t.fetchRecordedSpending(readCtx, nil, MaxAttempts(mandateReadAttemptCount))
-		if hasLedgerCount = err == nil; errors.Is(err, ErrNoMandate) {
-			return err
+		results := t.startOptionalRead(ctx)
+		select {
+		case result := <-results:
+			if listed, hasLedgerCount = result.listed, result.err == nil; errors.Is(result.err, ErrNoMandate) {
+				return result.err
+			}
+		case <-time.After(min(optionalReadTimeout, time.Until(t.deadline)/4)):
+			pendingRead = results
 		}
 		if err := context.Cause(ctx); err != nil {
 			return err
@@ -184,8 +193,41 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) er
 		} else {
 			refusal = ErrBudgetExhausted
 		}
+		spending = *s
 	})
-	return errors.Join(refusal, err)
+	if err = errors.Join(refusal, err); err == nil && pendingRead != nil {
+		lateRead.Go(func() { t.applyLateRead(<-pendingRead, spending, privacy.Charge) })
+	}
+	return err
+}
+
+type spendingReadResult struct {
+	listed *fedfencev1.DeviceMandate
+	err    error
+}
+
+func (t *turn[F]) startOptionalRead(ctx context.Context) <-chan spendingReadResult {
+	results := make(chan spendingReadResult, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, min(lateReadTimeout, time.Until(t.deadline)/2))
+		defer cancel()
+		listed, err := t.fetchRecordedSpending(ctx, nil, MaxAttempts(mandateReadAttemptCount))
+		results <- spendingReadResult{listed, err}
+	}()
+	return results
+}
+
+// applyLateRead raises the count if it still equals charged, its value after the turn's charge.
+func (t *turn[F]) applyLateRead(result spendingReadResult, charged Spending, charge uint64) {
+	if result.err != nil {
+		return
+	}
+	// After a storage failure, the next charge repeats the read.
+	_ = t.Patient.updateSpending(t.study, func(s *Spending) {
+		if *s == charged {
+			s.Spent, s.CountedPosition = max(s.Spent, result.listed.GetSpent()+s.Unrecorded+charge), t.mandate.Position
+		}
+	})
 }
 
 // mayLackCharges reports whether another device can have contributed since the last read of the ledger's count.

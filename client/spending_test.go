@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -138,4 +139,32 @@ func TestFirstGrantAfterARestoreReadsTheSpentBudgetOnce(t *testing.T) {
 	}
 	require.NoError(t, store("1", func(s *client.Spending) { require.Equal(t, 4*charge, s.Spent) }))
 	p.requireCounts(2, 2)
+}
+
+func TestReadThatEndsDuringTrainingRaisesTheSpentBudget(t *testing.T) {
+	t.Parallel()
+	p, charge := newTestPhone(t), newPrivateTerms().Privacy.Charge
+	store := client.NewSpendingStore(filepath.Join(t.TempDir(), "device.json"), protocol.NewID())
+	participant, isCharged := p.grantSharedBudget(nil, true), make(chan struct{})
+	reportCharge := sync.OnceFunc(func() { close(isCharged) })
+	participant.Patient.PersistSpendingWith(func(study string, update func(*client.Spending)) error {
+		return store(study, func(s *client.Spending) {
+			if update(s); s.Spent > 0 {
+				reportCharge()
+			}
+		})
+	})
+	p.recordedSpending.Store(2 * charge)
+	serveRequest := *p.mock.middleware.Load()
+	p.mock.setMiddleware(func(server string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == fedfencev1connect.DeviceServiceListDeviceMandatesProcedure {
+			select {
+			case <-isCharged:
+			case <-t.Context().Done():
+			}
+		}
+		serveRequest(server, writer, request, next)
+	})
+	require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
+	require.NoError(t, store("1", func(s *client.Spending) { require.Equal(t, 3*charge, s.Spent) }))
 }

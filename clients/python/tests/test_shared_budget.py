@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import Future
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -98,3 +99,12 @@ def test_first_grant_after_a_restore_reads_the_spent_budget_once(patient, mandat
     monkeypatch.setattr(patient.client, "previous_cluster_ids", [b"p" * 16])
     assert [charge_budget(patient, first, count) for count in (3, 4)] == [1, 0]
     assert patient.spending_file.may_be_exhausted(first, first.terms.privacy)
+
+
+def test_read_that_ends_after_its_deadline_raises_the_spent_budget(patient, mandate, monkeypatch):
+    privacy, read = mandate.terms.privacy, Future()
+    monkeypatch.setattr(spending, "start_thread", lambda _: read)
+    patient.spending_file.charge_budget(mandate, privacy, deadline=time.monotonic())
+    assert not patient.spending_file.may_be_exhausted(mandate, privacy)
+    read.set_result((4 * privacy.charge, 0))
+    assert patient.spending_file.may_be_exhausted(mandate, privacy)

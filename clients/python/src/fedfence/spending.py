@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -14,7 +14,14 @@ from fedfence.columns_file import FieldColumns, record_columns
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
 from fedfence.encoding import ID_SIZE, JsonObject, encode_base64, get_integer
-from fedfence.errors import BudgetExhaustedError, NotPermittedError, RejectionError, UnavailableError, report_malformed
+from fedfence.errors import (
+    BudgetExhaustedError,
+    FedfenceError,
+    NotPermittedError,
+    RejectionError,
+    UnavailableError,
+    report_malformed,
+)
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
@@ -119,6 +126,7 @@ class SpendingFile:
             needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
         recorded, spent_since_restore, has_ledger_count = 0, 0, needs_ledger_count
         check_cancellation = limits.get("check_cancellation", lambda: None)
+        late_read: Future[tuple[int, int]] | None = None
         if needs_ledger_count:
             with report_malformed(f"privacy budget file {self._path}"):
                 counted_cluster_id = bytes.fromhex(spending.cluster_id) if is_restored else b""
@@ -132,6 +140,8 @@ class SpendingFile:
             if wait([future], limits["deadline"] - time.monotonic() if "deadline" in limits else None).done:
                 with suppress(UnavailableError, RejectionError):
                     (recorded, _), has_ledger_count = future.result(), True
+            else:
+                late_read = future
             check_cancellation()
         with self._update_spending(mandate) as spending:
             if is_restored and spending.cluster_id != cluster_id:
@@ -146,6 +156,20 @@ class SpendingFile:
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
             spending.cluster_id = cluster_id
+        if late_read:
+            late_read.add_done_callback(lambda read: self._apply_late_read(read, mandate, spending, privacy.charge))
+
+    def _apply_late_read(
+        self, read: Future[tuple[int, int]], mandate: Mandate, charged: _Spending, charge: int
+    ) -> None:
+        """Raise the count if it still equals `charged`, its value after the turn's charge."""
+        # After a failure, the next charge repeats the read.
+        with suppress(FedfenceError, OSError):
+            recorded, _ = read.result()
+            with self._update_spending(mandate) as spending:
+                if spending == charged:
+                    spending.spent = max(spending.spent, recorded + spending.unrecorded + charge)
+                    spending.counted_position = mandate.position
 
     def refund_charge(self, mandate: Mandate, privacy: Privacy) -> None:
         """Reverse charge_budget for a contribution of which nothing was sent."""
