@@ -98,6 +98,21 @@ def test_offline_device_without_a_mandates_file_reports_no_ended_mandate(cluster
         participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
 
 
+@pytest.mark.parametrize("uses_name", [False, True])
+def test_offline_revocation_of_another_study_reports_no_ended_mandate(cluster, study, linked, monkeypatch, uses_name):
+    def fail_request(*_):
+        raise ConnectionResetError
+
+    linked.mandates_file.path.unlink()
+    monkeypatch.setattr(Connection, "post_request", fail_request)
+    restarted = LinkedPatient(cluster.build_client(timeout_seconds=1), linked.path)
+    with pytest.raises(UnavailableError):
+        restarted.revoke_mandates("other" if uses_name else study.id + 1)
+    participant = Participant(restarted, study.id, read_field=lambda _: None, build_client=lambda _: None)
+    with pytest.raises(UnavailableError):
+        participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
+
+
 def test_device_revocation_ends_on_a_full_disk(cluster, linked, monkeypatch):
     with expect_lost_message(linked.client, is_delivered=False):
         linked.revoke_mandates()

@@ -166,9 +166,7 @@ class SessionLoop:
                     self._check_stop()
         except NoMandateError:
             # The program may exit after this error, whose cause may be a revocation that is not yet sent.
-            while self._revocation and time.monotonic() < end_time and not self._stop_event.is_set():
-                if wait([self._revocation], min(POLL_SECONDS, end_time - time.monotonic())).done:
-                    break
+            self._wait_for_revocation(end_time)
             raise
         finally:
             self._is_closed = True
@@ -177,6 +175,11 @@ class SessionLoop:
                 future.add_done_callback(_discard_contribution)
             self._session.device.close_connection()
             self._save_schedule()
+
+    def _wait_for_revocation(self, end_time: float) -> None:
+        while self._revocation and time.monotonic() < end_time and not self._stop_event.is_set():
+            if wait([self._revocation], min(POLL_SECONDS, end_time - time.monotonic())).done:
+                break
 
     def _run_step(self, end_time: float, ends_when_idle: bool) -> bool:
         """Do the most urgent work, or wait. Return whether the session continues."""
@@ -244,7 +247,10 @@ class SessionLoop:
         except (UnavailableError, RejectionError) as error:
             # NoMandateError would report the end of a mandate that the device has never read.
             has_no_file = isinstance(self._patient, LinkedPatient) and not self._patient.mandates_file.path.exists()
-            if has_no_file and not self._is_group and not self._revocation and self._awaits_grants():
+            requests = self._patient.store.load_state(skips_errors=True).list_revocations(self._served.study_id)
+            is_revoked = any(not request.needs_lookup() for request in requests)
+            if has_no_file and not self._is_group and not is_revoked and self._awaits_grants():
+                self._wait_for_revocation(deadline)
                 raise
             _logger.warning("mandates were not read: %s", error)
             self._schedule.record_read_failure(time.monotonic())
