@@ -28,6 +28,10 @@ func TestWipedReplicaVotesOnlyWithTheSegmentsOfRecords(t *testing.T) {
 	f := extractFixture(t, version2Archive)
 	cluster := f.startRestoredCluster(3)
 	paths := f.listPaths("restored/nodes/ledger-2/data/state/segments/" + strings.Repeat("[0-9a-f]", 64))
+	// With a snapshot from before the archival of models, the replica would need the blocked segments to list them.
+	require.Eventually(t, func() bool {
+		return len(f.listPaths("restored/nodes/ledger-*/data/models/studies/3/0/[0-3]/*")) == 0
+	}, 2*time.Minute, 50*time.Millisecond)
 	require.NoError(t, cluster.KillNode("ledger-2"))
 	require.NoError(t, cluster.WipeNode("ledger-2"))
 	// A directory at its path keeps the replica from storing a segment.
