@@ -170,6 +170,28 @@ func TestPollingGainsAtMostTwoTurnsAmongLateDevices(t *testing.T) {
 	}
 }
 
+// measureLeadAtLowAttendance returns the greatest lead of a polling device over the honest mean in 5 seeds, and requires full cohorts of 10.
+func measureLeadAtLowAttendance(t *testing.T, patientCount int, availability float64) (greatestLead float64) {
+	s := scenario{patientCount: patientCount, cohortSize: 10, pollerCount: 4, roundCount: 60, durationMs: 2000, availability: availability, maxLagMs: 500, maxOpenDelayMs: 30}
+	s.onOpen = func(e *exchange, _ int) {
+		for _, d := range e.devices[:s.pollerCount] {
+			greatestLead = max(greatestLead, float64(d.selectedCount)-getMeanShare(e.devices[s.pollerCount:]))
+		}
+	}
+	for seed := range uint64(5) {
+		for index, r := range runScenario(s, seed).rounds[3:] {
+			require.Equal(t, s.cohortSize, r.selectedCount, "round %d with seed %d in %+v", index+3, seed, s)
+		}
+	}
+	return greatestLead
+}
+
+func TestPollingLeadIsLimitedAtLowAttendance(t *testing.T) {
+	for patientCount, availability := range map[int]float64{100: 0.35, 80: 0.45, 60: 0.55} {
+		assert.LessOrEqual(t, measureLeadAtLowAttendance(t, patientCount, availability), 4.0, "patientCount %d", patientCount)
+	}
+}
+
 func TestSelectionAtAnAggregatorWithAnOldBookingCountsAsATurn(t *testing.T) {
 	current := Booking{TimeMs: 1, Round: 9, TurnCount: 7, Flags: flagSelected}
 	stale := Booking{TimeMs: 2, Round: 10, TurnCount: 6, Flags: flagSelected}

@@ -32,6 +32,8 @@ type history struct {
 	standbyCount, latestStandbyCount int
 	// refusingRoundCount consecutive rounds stayed below half of their cohort, although they refused most punctual devices.
 	refusingRoundCount int
+	// wasFull is set if the previous round left no vacancy.
+	wasFull bool
 	// levelRate is the smoothed increase of the level per round.
 	levelRate float64
 	// overdueCount patients were overdue when the latest round opened. returnFractions has the part that is expected, by kind.
@@ -45,6 +47,7 @@ func (h *history) recordRound(ended *counts, turnCount, overdueCount int, hadOut
 	if h.refusingRoundCount++; 2*ended.selected >= min(turnCount, ended.attended) {
 		h.refusingRoundCount = 0
 	}
+	h.wasFull = ended.selected >= turnCount
 	if ended.selected > 0 && !hadOutage {
 		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.countBooked(0)))
 		h.weight, h.attendanceRound = max(float64(ended.attended)/8, priorCount), ended.Round+1

@@ -56,3 +56,8 @@ func TestKnownBugPollingLeadInALargeCohortUnderRepeatedOutages(t *testing.T) {
 func TestKnownBugPollingLeadInALargeCohortWithAFewDevicesOffline(t *testing.T) {
 	assert.Greater(t, measurePollingLead(95, 0.99, false), 2.0, "the bound now holds: update polling-gains-turns-in-large-cohorts.md")
 }
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-at-low-attendance.md is open.
+func TestKnownBugPollingLeadAtLowAttendance(t *testing.T) {
+	assert.Greater(t, measureLeadAtLowAttendance(t, 60, 0.55), 2.0, "the bound now holds: update polling-gains-turns-at-low-attendance.md")
+}

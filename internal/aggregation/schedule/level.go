@@ -1,6 +1,9 @@
 package schedule
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A patient may take a turn while at most maxLead ahead of the level, and a punctual one is booked
@@ -60,6 +63,8 @@ type census struct {
 	aheadCount, farAheadCount int
 	// turnLimit is two turns above those of any punctual device, which full rounds may have displaced.
 	turnLimit uint32
+	// The online patients with at most sufficientTurnCount turns suffice for a cohort.
+	sufficientTurnCount uint32
 	// staleCount entries of the latest round had missed turns. The census has read the new bookings of includedStaleCount of them.
 	staleCount, includedStaleCount int
 }
@@ -97,6 +102,7 @@ func (s *Schedule) takeCensus() {
 	// After an outage, only the patients with the most turns have an appointment ahead.
 	minAbsentCount := s.computeMeanTurnCount(math.Inf(1)) - (maxLead + 1 + maxLag)
 	s.census = census{meanTurnCount: s.computeMeanTurnCount(minAbsentCount), knownCount: s.counts.known, turnLimit: math.MaxUint32}
+	s.census.sufficientTurnCount = s.findSufficientTurnCount()
 	l := s.getLevel()
 	for _, e := range s.entries {
 		if e.isCovered && e.TimeMs >= s.counts.OpenMs && e.Flags&flagSelected == 0 && s.isPunctual(e.Booking, l) {
@@ -109,6 +115,28 @@ func (s *Schedule) takeCensus() {
 			s.census.farAheadCount++
 		}
 	}
+}
+
+// findSufficientTurnCount returns the least turn count that includes two cohorts of the patients who checked in during the previous
+// round's selection. It returns math.MaxUint32 if there were fewer, if that round was short, or above lowAttendance.
+func (s *Schedule) findSufficientTurnCount() uint32 {
+	// minSurplusCount covers the variance of a small cohort's arrivals.
+	const minSurplusCount = 10
+	if !s.history.wasFull || s.history.attendance > lowAttendance {
+		return math.MaxUint32
+	}
+	var turnCounts []uint32
+	for _, e := range s.entries {
+		if e.isCovered && e.Round+1 == s.counts.Round && e.Flags&(flagSelected|flagAttended|flagLate|flagUnscheduled) != 0 {
+			turnCounts = append(turnCounts, e.TurnCount)
+		}
+	}
+	requiredCount := s.plan.CohortSize + max(s.plan.CohortSize, minSurplusCount)
+	if len(turnCounts) < requiredCount {
+		return math.MaxUint32
+	}
+	slices.Sort(turnCounts)
+	return turnCounts[requiredCount-1]
 }
 
 // isPunctual reports whether an always-on device kept its last appointment, and is not behind because of its own absence.

@@ -77,6 +77,8 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 	switch lead := l.getLead(b.TurnCount); {
 	case lead > maxLead && b.Flags&flagRarelyAwake != 0 && !isMostlyWindowed && s.history.attendance > lowAttendance:
 		return false
+	case lead > 1 && b.TurnCount > s.census.sufficientTurnCount:
+		return false // Despite a low attendance, the patients with fewer turns fill the rounds.
 	case s.fitsAllPatients():
 		return true
 	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.awaitsReturns(lead):
