@@ -1,10 +1,10 @@
 # A polling device gains turns if many devices are offline
 
 - **Status:** open
-- **Found by:** CI, as an intermittent violation of `appointments/lead` in `TestCheckAcceptsRealTraceAndDetectsAlterations`, after the [fix for late devices](polling-gains-turns-among-late-devices.md).
+- **Found by:** CI, as an intermittent violation of `appointments/lead` in `TestCheckAcceptsRealTraceAndDetectsAlterations`, with the [attempt for late devices](polling-gains-turns-among-late-devices.md) applied.
 - **Symptom:** On an overloaded machine, a patient had a fifth turn while the fair number was 2.5. In the simulation, with a cohort of 10 and about 35 of 60 to 100 patients online, a polling device was up to 10.4 turns ahead after 60 rounds.
 - **Cause:** Under CPU load, the workload's polls wait for its 16 concurrent calls, so most patients do not check in during a round. Its sessions do not wait. At such an attendance, the scheduler's margins say that a round may need every online patient, so it admitted any lead, in the order of arrival. [Traffic](../../docs/traffic.md#turns) permits turns for those who are ahead when most patients are offline, but the rule lacked that exception. The scheduler also gave them with most patients online, and after rounds that had refused two cohorts of patients who were behind.
-- **Fix:** Partial. Up to an attendance of 0.75, a patient who is over one turn ahead is refused if the previous round was full, and two cohorts of patients with fewer turns checked in during it. The simulated lead is now at most 3.9, and 3.5 with 55% of the patients online. Requiring only one cohort and its square root lowered it to 3.0, and estimating the online patients from the attendance lowered it to 2.6. Both left cohorts short in the random workloads, and after most devices had gone offline.
+- **Fix:** Partial. Up to an attendance of 0.75, a patient who is over one turn ahead is refused if the previous round was full, and two cohorts of patients with fewer turns checked in during it. The simulated lead is now at most 4.2, with 55% of the patients online. Requiring only one cohort and its square root lowered it further, and so did estimating the online patients from the attendance. Both left cohorts short in the random workloads, and after most devices had gone offline.
 - **Test:** `TestPollingLeadIsLimitedAtLowAttendance` fails without the fix. `TestKnownBugPollingLeadAtLowAttendance` shows the open part. `TestLeadIsExcusedOnlyWhileMostPatientsAreOffline` covers the rule.
 - **Cost:** If over half of the remaining devices go offline at once, a refused patient may leave a vacancy empty for one round. The same 3 of 1,000 random workloads have a short round. The rule checks fewer turns on an overloaded machine, and none if most patients miss every round.
 
@@ -13,7 +13,7 @@
 `appointments/lead` now excuses a turn beyond the bound in a round in which most covered patients attempted no check-in, and in the next two, whose appointments follow from it.
 A failed attempt counts as a check-in, so an outage of the servers excuses nothing. Turns within the bound still count.
 
-Both rules checked the same traces of that test's workload on real processes. Each mutation had two runs of 30 s without overload.
+Both rules checked the same traces of that test's workload on real processes, with `79d1a165` applied. Each mutation had two runs of 30 s without overload.
 
 | Scheduler | Earlier rule | This rule |
 | --- | --- | --- |

@@ -31,8 +31,8 @@
 
 ## Tests that depend on their seeds
 
-These simulations are deterministic and pass with their own seeds. With 12 other seed offsets they fail as follows, both before and after the
-[fix for late devices](polling-gains-turns-among-late-devices.md). The failures were not traced, and those of polling may belong to [its open bug](polling-gains-turns-in-large-cohorts.md).
+These simulations are deterministic and pass with their own seeds. With 12 other seed offsets they fail as follows, both with and without the
+[attempt for late devices](polling-gains-turns-among-late-devices.md). The failures were not traced, and those of polling may belong to [its open bug](polling-gains-turns-in-large-cohorts.md).
 
 | Test | Failures of 12 |
 | --- | --- |

@@ -8,8 +8,6 @@ const (
 	highAttendance, minAbsenceMs = 0.95, 250
 	// The estimate exceeds fullAttendance only if no device has missed an appointment for about five rounds.
 	fullAttendance = 1 - 1e-6
-	// From minLateFraction of late arrivals on, and while most devices attend, a device that seems absent is probably late.
-	minLateFraction, majorityAttendance = 0.15, 0.5
 	// priorCount is the least number of devices as which an earlier estimate counts.
 	priorCount = 2
 	// returnDiscount lowers the forecast of overdue devices, because too high a forecast leaves a round short.
@@ -26,8 +24,6 @@ type history struct {
 	attendance, weight float64
 	// attendanceRound is the round at whose opening this aggregator or another measured attendance.
 	attendanceRound uint32
-	// lateFraction is the moving average of the always-on devices that came to this aggregator after they counted as absent.
-	lateFraction float64
 	// standbyCount devices came to this aggregator on standby, and latestStandbyCount in the latest round.
 	standbyCount, latestStandbyCount int
 	// refusingRoundCount consecutive rounds stayed below half of their cohort, although they refused most punctual devices.
@@ -58,14 +54,6 @@ func (h *history) recordRound(ended *counts, turnCount, overdueCount int, hadOut
 	h.overdueCount, h.standbyCount, h.latestStandbyCount = float64(overdueCount), h.latestStandbyCount, 0
 }
 
-// recordArrival adds a check-in in the round of its appointment to lateFraction, which averages about turnCount of them.
-func (h *history) recordArrival(isLate bool, turnCount int) {
-	gain := 1 / float64(turnCount+priorCount)
-	if h.lateFraction *= 1 - gain; isLate {
-		h.lateFraction += gain
-	}
-}
-
 func (h *history) getReturnFraction(returnedCount int) float64 {
 	return returnDiscount * min(float64(returnedCount)/(h.overdueCount+priorCount), 1)
 }
@@ -93,15 +81,11 @@ func (f forecast) isShort() bool {
 	return f.vacantCount > max((1-relativeError*f.absence)*f.remainingCount-deviationCount*math.Sqrt(f.absence*f.remainingCount), 0)
 }
 
-// getArrivalDelayMs returns for how long a device that seems absent may be connecting, or have checked in at another aggregator.
-func (t Timing) getArrivalDelayMs() int64 {
-	return int64((1 - turnFraction) / 3 * float64(t.getWindowMs()))
-}
-
 func (s *Schedule) forecastArrivals(nowMs int64) (f forecast) {
 	c, h, turnCount := &s.counts, &s.history, float64(s.plan.getTurnCount())
+	// A device that seems absent may be connecting, or have checked in at another aggregator.
 	startMs, windowMs := c.OpenMs+c.scaleDuration(windowStart), float64(c.getWindowMs())
-	delayMs := c.getArrivalDelayMs()
+	delayMs := int64((1 - turnFraction) / 3 * windowMs)
 	absenceMs := delayMs
 	if c.Round > 1 && h.attendance > highAttendance {
 		absenceMs = max(delayMs, minAbsenceMs)
@@ -123,25 +107,6 @@ func (s *Schedule) forecastArrivals(nowMs int64) (f forecast) {
 		f.unscheduledCount = min(float64(int64(c.returned[1])*max(endMs-nowMs, 0))/float64(max(nowMs-c.OpenMs, 1)), turnCount/3)
 	}
 	f.remainingCount = f.punctualCount + f.unscheduledCount + forecastReturns(0, startMs+int64(turnFraction*windowMs))
-	return s.forecastNextRound(f)
-}
-
-// includeLateDevices returns the forecast that decides on a turn of a patient with lead. Late devices count as absent in f, so
-// every round can seem short. A turn that ends over two turns ahead requires a shortage at the attendance of earlier rounds.
-func (s *Schedule) includeLateDevices(f forecast, lead float64) forecast {
-	c, h := &s.counts, &s.history
-	if lead <= 1 || h.lateFraction < minLateFraction || h.attendance <= majorityAttendance || s.mayLackPatients(s.census.farAheadCount) {
-		return f
-	}
-	lateCount := max(h.attendance*float64(c.attended+c.countBooked(0))-float64(c.attended)-f.punctualCount, 0)
-	f.attendance, f.absence = max(f.attendance, h.attendance), min(f.absence, 1-h.attendance)
-	f.punctualCount, f.remainingCount = f.punctualCount+lateCount, f.remainingCount+lateCount
-	return s.forecastNextRound(f)
-}
-
-// forecastNextRound returns f with the nextNeededCount that follows from its other fields.
-func (s *Schedule) forecastNextRound(f forecast) forecast {
-	c, h, turnCount := &s.counts, &s.history, float64(s.plan.getTurnCount())
 	if s.plan.Capacity < s.plan.CohortSize {
 		// Absence may now be the aggregators' own shedding, which overbooking would increase.
 		f.nextNeededCount = turnCount - float64(c.overdue[0])
@@ -157,7 +122,6 @@ func (s *Schedule) forecastNextRound(f forecast) forecast {
 // needsTopUp reports whether the next round needs a patient with the given lead, whose turn would be later. Vacancies
 // are left to the devices still to come, the more the greater the lead, so the patients with the fewest turns fill them.
 func (s *Schedule) needsTopUp(f forecast, lead float64) bool {
-	f = s.includeLateDevices(f, lead-s.getLevel().rate)
 	surplusCount := max(f.remainingCount-max(f.vacantCount, 0), 0)
 	reservedCount := surplusCount + min(max((lead+maxLead)/(maxLead+maxLag), 0), 1)*max(f.punctualCount-surplusCount, 0)
 	if s.counts.Round != s.shortageRound {
@@ -171,17 +135,12 @@ func (s *Schedule) needsTopUp(f forecast, lead float64) bool {
 }
 
 // needsLead reports whether the online patients with a lower lead may be too few for a cohort.
-func (s *Schedule) needsLead(lead float64) bool {
-	if lead <= maxLead+1 {
-		return s.mayLackPatients(s.census.aheadCount)
-	}
-	return s.mayLackPatients(0)
-}
-
-// mayLackPatients reports whether the online patients may be too few for a cohort without excludedCount covered patients.
 // Even without absence, a few of them are booked for a later round.
-func (s *Schedule) mayLackPatients(excludedCount int) bool {
-	attendance, patientCount := s.history.attendance, s.counts.covered-priorCount-excludedCount
+func (s *Schedule) needsLead(lead float64) bool {
+	attendance, patientCount := s.history.attendance, s.counts.covered-priorCount
+	if lead <= maxLead+1 {
+		patientCount -= s.census.aheadCount
+	}
 	cohortSize := float64(s.plan.CohortSize)
 	return attendance*float64(patientCount) < cohortSize+max((1-attendance)*s.plan.getSpareCount(), math.Sqrt(cohortSize))
 }

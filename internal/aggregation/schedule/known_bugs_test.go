@@ -59,5 +59,11 @@ func TestKnownBugPollingLeadInALargeCohortWithAFewDevicesOffline(t *testing.T) {
 
 // This is an expected failure: it passes while journal/bugs/polling-gains-turns-at-low-attendance.md is open.
 func TestKnownBugPollingLeadAtLowAttendance(t *testing.T) {
-	assert.Greater(t, measureLeadAtLowAttendance(t, 60, 0.55), 2.0, "the bound now holds: update polling-gains-turns-at-low-attendance.md")
+	s := scenario{patientCount: 60, cohortSize: 10, availability: 0.55, maxLagMs: 500}
+	assert.Greater(t, measureLeadInFullCohorts(t, s, 3), 2.0, "the bound now holds: update polling-gains-turns-at-low-attendance.md")
+}
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-among-late-devices.md is open.
+func TestKnownBugPollingLeadAmongLateDevices(t *testing.T) {
+	assert.Greater(t, measureLeadAmongLateDevices(t), 2.0, "the bound now holds: update polling-gains-turns-among-late-devices.md")
 }

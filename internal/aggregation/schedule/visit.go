@@ -70,8 +70,7 @@ func (s *Schedule) CheckVisit(visit Visit, presented Booking, nowMs int64) Verdi
 // admitsDevice refuses a patient beyond maxLead, unless those who are behind had their chance and cannot fill the round.
 // During an outage they had none, and afterwards they need a round to return.
 func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64) bool {
-	l := s.getLevel()
-	f := s.includeLateDevices(s.forecastArrivals(nowMs), l.getLead(b.TurnCount))
+	l, f := s.getLevel(), s.forecastArrivals(nowMs)
 	// Where most devices are always on, a claim of short windows may be false, and must not harm them.
 	isMostlyWindowed := s.counts.isMostlyWindowed()
 	switch lead := l.getLead(b.TurnCount); {
@@ -142,9 +141,6 @@ func (s *Schedule) BookNext(visit Visit, isSelected bool, nowMs int64) Booking {
 	defer s.mu.Unlock()
 	e, c := s.getEntry(visit.Patient), &s.counts
 	previous := e.Booking
-	if visit.StayMs == protocol.AlwaysOn && c.findSlot(previous.TimeMs) == 0 {
-		s.history.recordArrival(nowMs > previous.TimeMs+max(c.getArrivalDelayMs(), minAbsenceMs), s.plan.getTurnCount())
-	}
 	isNewSelection := isSelected && visit.Round == c.Round && !previous.isSelectedIn(c.Round)
 	if previous.TimeMs > nowMs && !isNewSelection && c.findSlot(previous.TimeMs) > 0 {
 		// A polling device sees every vacancy, so an early check-in advances an appointment only within maxLead.
