@@ -140,7 +140,9 @@ func (c *checker) checkAppointments() {
 			// The aggregators of release 1f132b5 do not count turns.
 			if checkIn.Reply >= c.UpgradeEnd && (last.round == 0 || !gained.excuseTurn(c.Disruptions, key, last.selectionTime)) {
 				last.count = max(last.count, level.earlierTurnCount-maxOwedTurnCount) + 1
-				if hasLowAttendance[studyRound{checkIn.Study, checkIn.Task.Round}] && last.count > level.earlierTurnCount+maxLead {
+				round := getElement(s.rounds, checkIn.Task.Round-1)
+				hasOpened := round != nil && round.GetOpenTimeMs() <= c.Start.Add(checkIn.Reply+maxClockOffset).UnixMilli()
+				if hasOpened && hasLowAttendance[studyRound{checkIn.Study, checkIn.Task.Round}] && last.count > level.earlierTurnCount+maxLead {
 					// Turns within the bound still count, so the exception yields no credit for later rounds.
 					last.count--
 					c.report.Counts["selections/excused-by-absence"]++
