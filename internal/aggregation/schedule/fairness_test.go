@@ -177,6 +177,10 @@ func measureLeadAmongLateDevices(t *testing.T) (greatestLead float64) {
 	return greatestLead
 }
 
+func TestPollingLeadIsLimitedAmongLateDevices(t *testing.T) {
+	assert.LessOrEqual(t, measureLeadAmongLateDevices(t), 3.0)
+}
+
 func TestPollingLeadIsLimitedAtLowAttendance(t *testing.T) {
 	for patientCount, availability := range map[int]float64{100: 0.35, 80: 0.45, 60: 0.55} {
 		s := scenario{patientCount: patientCount, cohortSize: 10, availability: availability, maxLagMs: 500}

@@ -117,14 +117,11 @@ func (s *Schedule) takeCensus() {
 	}
 }
 
-// findSufficientTurnCount returns the least turn count that includes two cohorts of the patients who checked in during the previous
-// round's selection. It returns math.MaxUint32 if there were fewer, if that round was short, or above lowAttendance.
+// findSufficientTurnCount returns the least turn count that includes two cohorts of the patients who checked in
+// during the previous round's selection. It returns math.MaxUint32 if there were fewer, or if that round was short.
 func (s *Schedule) findSufficientTurnCount() uint32 {
 	// minSurplusCount covers the variance of a small cohort's arrivals.
 	const minSurplusCount = 10
-	if !s.history.wasFull || s.history.attendance > lowAttendance {
-		return math.MaxUint32
-	}
 	var turnCounts []uint32
 	for _, e := range s.entries {
 		if e.isCovered && e.Round+1 == s.counts.Round && e.Flags&(flagSelected|flagAttended|flagLate|flagUnscheduled) != 0 {
@@ -132,11 +129,27 @@ func (s *Schedule) findSufficientTurnCount() uint32 {
 		}
 	}
 	requiredCount := s.plan.CohortSize + max(s.plan.CohortSize, minSurplusCount)
-	if len(turnCounts) < requiredCount {
+	if !s.history.wasFull || len(turnCounts) < requiredCount {
 		return math.MaxUint32
 	}
 	slices.Sort(turnCounts)
+	if s.history.attendance > lowAttendance {
+		// Without the overbooking of a low attendance, a round needs the patients who are ahead if many others go offline.
+		return max(turnCounts[requiredCount-1], s.findTurnCountAtRank(s.plan.CohortSize/2))
+	}
 	return turnCounts[requiredCount-1]
+}
+
+// findTurnCountAtRank returns the least turn count that at most rank covered patients exceed. More than rank must be covered.
+func (s *Schedule) findTurnCountAtRank(rank int) uint32 {
+	var turnCounts []uint32
+	for _, e := range s.entries {
+		if e.isCovered {
+			turnCounts = append(turnCounts, e.TurnCount)
+		}
+	}
+	slices.Sort(turnCounts)
+	return turnCounts[len(turnCounts)-1-rank]
 }
 
 // isPunctual reports whether an always-on device kept its last appointment, and is not behind because of its own absence.

@@ -77,7 +77,7 @@ func (s *Schedule) admitsDevice(visit Visit, b Booking, isDue bool, nowMs int64)
 	case lead > maxLead && b.Flags&flagRarelyAwake != 0 && !isMostlyWindowed && s.history.attendance > lowAttendance:
 		return false
 	case lead > 1 && b.TurnCount > s.census.sufficientTurnCount:
-		return false // Despite a low attendance, the patients with fewer turns fill the rounds.
+		return false // Late or absent devices make a round seem short, but the patients with fewer turns suffice.
 	case s.fitsAllPatients():
 		return true
 	case float64(b.TurnCount+1) > l.turnCount+maxLead+maxLag && s.history.attendance > highAttendance && s.awaitsReturns(lead):
