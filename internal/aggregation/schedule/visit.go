@@ -178,7 +178,9 @@ func (s *Schedule) recordVisit(visit Visit, e entry, isNewSelection bool, nowMs 
 		next.Flags |= flagAttended
 	case e.TimeMs == 0 && next.Flags&flagRarelyAwake == 0:
 	case visit.StayMs != protocol.AlwaysOn:
-		next.Flags |= flagUnscheduled
+		if isNewSelection || s.countsRefusalAsSupply(e.TurnCount) {
+			next.Flags |= flagUnscheduled
+		}
 	case nowMs < s.counts.OpenMs+s.counts.DurationMs/2:
 		next.Flags |= flagLate
 	}
@@ -191,6 +193,13 @@ func (s *Schedule) recordVisit(visit Visit, e entry, isNewSelection bool, nowMs 
 		}
 	}
 	return next
+}
+
+// countsRefusalAsSupply reports whether the next round reserves a vacancy for a refused device with execution windows and turnCount turns.
+// Unless the round is full, refusals reserve at most half of a cohort, because the reservation itself causes refusals.
+func (s *Schedule) countsRefusalAsSupply(turnCount uint32) bool {
+	c, selectionLimit := &s.counts, s.plan.getTurnCount()
+	return c.selected >= selectionLimit || s.getLevel().getLead(turnCount) <= maxLead && 2*c.returned[1] < selectionLimit
 }
 
 // chooseTime returns the time of the booking b, which replaces previous.
