@@ -10,6 +10,7 @@ from test_revocations import linked  # noqa: F401
 
 from fedfence import NoMandateError, Participant, ParticipantGroup, UnavailableError, prepare_device_file
 from fedfence.contributor import start_thread
+from fedfence.session_loop import SessionLoop
 
 
 @pytest.fixture
@@ -75,3 +76,35 @@ def test_calls_fail_after_another_patient_is_linked(patient, device):
 def test_revocation_succeeds_without_the_device_file(device):
     delete_device_file(device)
     assert len(device.revoke_mandates()) == 1
+
+
+@pytest.mark.parametrize("is_file_deleted", [True, False])
+def test_revoked_participant_retries_only_if_it_is_unlinked(study, patient, device, monkeypatch, is_file_deleted):
+    participant = Participant(device, study, pytest.fail, pytest.fail)
+    with expect_lost_message(device.client, is_delivered=False):
+        device.revoke_mandates()
+    wait_event, stop_event = threading.Event(), threading.Event()
+    wait_for_revocation = SessionLoop._wait_for_revocation
+
+    def report_wait(loop, end_time):
+        wait_event.set()
+        wait_for_revocation(loop, end_time)
+
+    def fail_first_attempt():
+        assert wait_event.wait(TIMEOUT_SECONDS)
+        if is_file_deleted:
+            delete_device_file(device)
+        monkeypatch.undo()
+        raise UnavailableError("offline")
+
+    monkeypatch.setattr(SessionLoop, "_wait_for_revocation", report_wait)
+    monkeypatch.setattr(device, "resend_revocations", fail_first_attempt)
+    try:
+        with pytest.raises(NoMandateError):
+            start_thread(lambda: participant.run_rounds(stop_event=stop_event)).result(TIMEOUT_SECONDS)
+    finally:
+        stop_event.set()
+    if not is_file_deleted:
+        assert device.has_pending_revocations()
+        ParticipantGroup(device, []).run_session()
+    assert list_states(patient) == ["revoked"]

@@ -128,7 +128,14 @@ class SessionLoop:
 
     def run_rounds(self) -> None:
         self._request_mandates()
-        self._run_until(math.inf)
+        try:
+            self._run_until(math.inf)
+        except NoMandateError:
+            # The device may have been unlinked during _wait_for_revocation.
+            with suppress(NoMandateError), report_unreadable_mandates():
+                while self._awaits_final_revocations() and not self._stop_event.wait(POLL_SECONDS):
+                    self._resend_revocations()
+            raise
 
     def run_round(self, deadline: float) -> Outcome:
         self._is_single_round = True
