@@ -109,10 +109,8 @@ func TestAbortedRoundsSpendNoSharedBudget(t *testing.T) {
 	}
 }
 
-func TestDeviceWithASharedBudgetContributesWithoutTheLedger(t *testing.T) {
-	t.Parallel()
-	p := newTestPhone(t)
-	participant := p.grantSharedBudget(nil, true)
+// failMandateReads makes every later ListDeviceMandates call fail with CodeUnavailable.
+func (p *testPhone) failMandateReads() {
 	p.mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.URL.Path == fedfencev1connect.DeviceServiceListDeviceMandatesProcedure {
 			writeConnectError(writer, request, connect.CodeUnavailable)
@@ -120,7 +118,39 @@ func TestDeviceWithASharedBudgetContributesWithoutTheLedger(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+func TestDeviceWithASharedBudgetContributesWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	participant := p.grantSharedBudget(nil, true)
+	p.failMandateReads()
 	require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
+}
+
+func TestKnownBugUnreadChargesCancelThoseThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	charge := newPrivateTerms().Privacy.Charge
+	for _, isLedgerReachable := range []bool{true, false} {
+		store := client.NewSpendingStore(filepath.Join(t.TempDir(), "device.json"), protocol.NewID())
+		original, restored := newTestPhone(t), newTestPhone(t)
+		participant := original.grantSharedBudget(store, true)
+		// The backup has four contributions of another device. This device adds the fifth, which exhausts the budget.
+		original.recordedSpending.Store(4 * charge)
+		restored.recordedSpending.Store(4 * charge)
+		if !isLedgerReachable {
+			original.failMandateReads()
+		}
+		require.True(t, mustSucceed(participant.Participate(t.Context())).Uploaded)
+
+		outcome, err := restored.grantSharedBudget(store, true).Participate(t.Context())
+		if isLedgerReachable {
+			require.ErrorIs(t, err, client.ErrBudgetExhausted)
+		} else {
+			require.NoError(t, err, "if the sixth contribution is now refused, update unread-charges-cancel-lost-charges.md")
+			require.True(t, outcome.Uploaded)
+		}
+	}
 }
 
 func TestFirstGrantAfterARestoreReadsTheSpentBudgetOnce(t *testing.T) {
