@@ -48,7 +48,10 @@ def test_new_pairing_with_the_same_patient_keeps_the_mandates(device):
 
 def test_unlinked_device_retries_its_pending_revocation_and_stops(patient, device, monkeypatch):
     link_other_patient(device)
-    with expect_lost_message(device.client, is_delivered=False):
+    with (
+        pytest.raises(NoMandateError, match="no longer linked"),
+        expect_lost_message(device.client, is_delivered=False),
+    ):
         device.revoke_mandates()
 
     def fail_first_attempt():

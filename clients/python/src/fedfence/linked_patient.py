@@ -139,12 +139,18 @@ class LinkedPatient(Revoker):
         state = self.store.load_state(skips_errors=True)
         try:
             receipts = self._revoke_study(study)
+        except FedfenceError:
+            self._check_revoking_patient()
+            raise
         finally:
             self._record_mandate_columns(state)
+        self._check_revoking_patient()
+        return receipts
+
+    def _check_revoking_patient(self) -> None:
         # A deleted device file names no other patient.
         if (error := self.find_pairing_error()) and self.path.exists():
             raise error
-        return receipts
 
     def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
