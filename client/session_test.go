@@ -18,10 +18,11 @@ import (
 // testSession is a Session and its handler. Its studies count from 1.
 type testSession struct {
 	*client.Session
-	schedule    client.Schedule
-	memberships []client.Membership
-	results     []client.CheckInResult
-	readCount   int
+	schedule     client.Schedule
+	memberships  []client.Membership
+	results      []client.CheckInResult
+	readCount    int
+	readDuration time.Duration
 }
 
 func newTestSession(t *testing.T, device *client.Device, studyCount uint32, deadline time.Time) *testSession {
@@ -39,6 +40,7 @@ func (s *testSession) ListMemberships() []client.Membership { return s.membershi
 
 func (s *testSession) ReadMandates(context.Context, ...client.CallOption) error {
 	s.readCount++
+	time.Sleep(s.readDuration)
 	return nil
 }
 
@@ -294,4 +296,17 @@ func TestUploadUsesBLAKE3OnlyIfTheAggregatorsOfferIt(t *testing.T) {
 	for _, selection.Encodings = range []protocol.Encodings{0, protocol.AllEncodings} {
 		require.Equal(t, selection.Encodings != 0, selection.NewUpload(1, nil).UsesBLAKE3)
 	}
+}
+
+// This is an expected failure: it passes while journal/bugs/mandate-read-delays-check-in.md is open.
+func TestKnownBugMandateReadDelaysADueCheckIn(t *testing.T) {
+	t.Parallel()
+	_, device := startMockDevice(t)
+	s, startTime := newTestSession(t, device, 1, time.Time{}), time.Now()
+	s.SetAppointment(1, protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, startTime)
+	s.readDuration = 2 * time.Second
+	s.RequestMandates()
+	result := s.runDueCheckIn(t)[0]
+	result.Selection.Disconnect()
+	require.Greater(t, result.Attempts[0].StartTime.Sub(startTime), time.Second, "the check-in is now within the appointment's window")
 }
