@@ -13,11 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 const (
-	repairPageSize = 256
+	repairPageSize    = 256
+	peerRetryInterval = 2 * time.Second
 	// maxParallelFetches and maxParallelFetchBytes bound the memory and the
 	// bandwidth of a replica that catches up.
 	maxParallelFetches    = 8
@@ -56,9 +58,9 @@ func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, e
 
 // fetchCopy asks the object store last for a model that a round may wait for, and first for one that the peers delete.
 func (s *Store) fetchCopy(ctx context.Context, model committedModel) ([]byte, error) {
-	first, second := s.fetchFromPeers, s.readObject
+	first, second := s.fetchFromPeers, s.readObjectOrRetryPeers
 	if !s.needsLocalCopy(model) {
-		first, second = second, first
+		first, second = s.readObject, s.fetchFromPeers
 	}
 	data, firstErr := first(ctx, model)
 	if firstErr == nil || s.config.Objects == nil {
@@ -67,6 +69,28 @@ func (s *Store) fetchCopy(ctx context.Context, model committedModel) ([]byte, er
 	data, err := second(ctx, model)
 	if errors.Is(err, ErrMissing) {
 		return nil, firstErr
+	}
+	return data, err
+}
+
+// readObjectOrRetryPeers also asks the peers again until readObject returns, which takes minutes if the object store is stalled.
+func (s *Store) readObjectOrRetryPeers(ctx context.Context, model committedModel) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var retries errgroup.Group
+	var peerData []byte
+	retries.Go(func() (err error) {
+		defer cancel()
+		for timeutil.Sleep(ctx, peerRetryInterval) == nil {
+			if peerData, err = s.fetchFromPeers(ctx, model); err == nil {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	data, err := s.readObject(ctx, model)
+	cancel()
+	if retries.Wait() == nil {
+		return peerData, nil
 	}
 	return data, err
 }

@@ -137,6 +137,33 @@ func TestScrubRepairsAnUnuploadedModelWhileTheObjectStoreFails(t *testing.T) {
 	}
 }
 
+type stalledObjectStore struct {
+	objectstoretest.MemoryStore
+}
+
+func (*stalledObjectStore) ReadObject(ctx context.Context, _ [32]byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, objectstore.ErrUnreachable
+}
+
+func TestRepairRetriesAPeerWhileTheObjectStoreIsStalled(t *testing.T) {
+	f, source := newCopyFixture(t)
+	require.NoError(t, f.fs.Remove(f.getModelPath(2)))
+	callCount := 0
+	f.config.Objects = new(stalledObjectStore)
+	f.peers = []Peer{func(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
+		if callCount++; callCount == 1 {
+			return nil, errUnreachable
+		}
+		return source.fetchModel(ctx, studyID, version)
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, _, err := f.ReadModel(ctx, studyID, 2)
+	require.NoError(t, err)
+	f.requireLocalModel(2, []byte("head"))
+}
+
 func TestScrubCountsNoEvictedModelWhileTheObjectStoreFails(t *testing.T) {
 	f, _ := newCopyFixture(t)
 	objects := new(objectstoretest.MemoryStore)

@@ -1,0 +1,9 @@
+# A stalled bucket delayed the repair of a model that a peer had
+
+- **Status:** fixed
+- **Found by:** a model, from the code, after `TestStalledObjectStoreDelaysNoWriteAndLosesNothing` had timed out once in CI while it waited for the archival. That failure did not repeat in 56 runs under load, so this cause of it is inferred.
+- **Symptom:** after one failed request to each peer, the repair waited for the bucket, whose timeout is 2 minutes. The archival follows the repair.
+- **Cause:** the fallback to the bucket did not ask the peers again.
+- **Fix:** it asks them every 2 s until the bucket answers. A model that needs no local copy still waits for the bucket: a tester, a model, measured 120 s until such a file returned, during which `status` exited with 0.
+- **Test:** `TestRepairRetriesAPeerWhileTheObjectStoreIsStalled` failed without the fix.
+- **Cost:** one request per peer every 2 s during a slow read of the bucket.
