@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // startClusterAtVersion leaves the last replica stopped, so that clusterVersion does not rise before finishUpgrade.
@@ -71,4 +73,30 @@ func TestKnownBugCommandRejectedAtClusterVersion1AppliesLater(t *testing.T) {
 	c.finishUpgrade()
 	_, err = researcher.CreateStudy(c.ctx, request)
 	require.NoError(t, err, "if the copy is now rejected, update cluster-version-rejection-applies-later.md")
+}
+
+// Cluster version 2 stores neither BAD_SIGNATURE nor the rejection of a rollback to an unpublished version.
+func TestKnownBugCommandsRejectedAtClusterVersion2ApplyLater(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtVersion(t, 2)
+	c.createStudy()
+	c.addParticipant()
+	patient := c.newPatient(protocol.P256)
+	grant := patient.signGrant(0)
+	_, err := c.sendWrite(0, grant)
+	requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
+	owner, rollback := c.connectAs(pki.RoleResearcher, 0), &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1, SourceVersion: 1}
+	_, err = owner.RollBackStudy(c.ctx, rollback)
+	requireRejection(t, err, connect.CodeNotFound, "NOT_FOUND")
+
+	c.finishUpgrade()
+	c.enrollPatients(patient)
+	c.openRound()
+	c.commitCommand(c.stagePublication(c.buildModel(1), roaring.BitmapOf(0), 0, 1, 2))
+	_, err = owner.RollBackStudy(c.ctx, &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1})
+	require.NoError(t, err)
+
+	_, grantErr := c.sendWrite(0, grant)
+	_, rollbackErr := owner.RollBackStudy(c.ctx, rollback)
+	require.Equal(t, []error{nil, nil}, []error{grantErr, rollbackErr}, "if a copy is now rejected, update cluster-version-rejection-applies-later.md")
 }
