@@ -1,6 +1,6 @@
 # Stated limits on consent writes
 
-The brief fails the exchange if a revocation is too late, and allows a refusal only while no majority is reachable.
+The exchange fails if a revocation is too late, and may refuse one only while no majority is reachable.
 The documents of release 1f132b5 stated three narrower limits.
 
 ## A saturated link
@@ -9,7 +9,7 @@ That release acknowledged a third of 15,000 revocations on 25 Mbit/s. [Pacing](w
 the last after 22.8 s, which is about the time that their bytes need.
 
 What remains is a link that connection requests alone saturate. They use its capacity before any server sees them, and it then drops the replicas' own messages.
-No majority is reachable over such a link, so the brief allows the delay. Only the network can filter that traffic.
+No majority is reachable over such a link, so P4 allows the delay. Only the network can filter that traffic.
 
 ## Refusals and delays
 
@@ -28,8 +28,8 @@ The [backlog of an outage](bugs/slow-drain-after-majority-outage.md) is such a c
 
 ## The hold
 
-A contributor's revocation can wait for 1 s, and then follow a `Publish` that includes the update. It is not acknowledged until then, and the brief counts a revocation only from its acknowledgement.
+A contributor's revocation can wait for 1 s, and then follow a `Publish` that includes the update. It is not acknowledged until then, and a revocation counts only from its acknowledgement.
 
 No design orders every received revocation first and still publishes. A version must be computed and stored before its `Publish`, and each revocation within that time invalidates it.
-[Without the hold](fence.md), a storm with a large model and 80 ms between servers published no version, and the brief fails stalled training too.
+[Without the hold](fence.md), a storm with a large model and 80 ms between servers published no version, and stalled training is a failure too.
 Acknowledging the revocation at once and publishing anyway would break the promise on pinned positions.
