@@ -108,6 +108,8 @@ type audit struct {
 	// nextWindowStart is 0 in the last window.
 	nextWindowStart          uint64
 	allowsUnavailableRecords bool
+	// listsUnavailableGrants keeps a mandate whose grant is unavailable. It has its contributions, but no signed field.
+	listsUnavailableGrants bool
 }
 
 func newAudit(reader *Snapshot, patient protocol.PatientID, position uint64, timeMs int64) *audit {
@@ -254,18 +256,19 @@ func (a *audit) addEvent(position uint64, event schema.ConsentEvent) error {
 	return a.addRevocation(record, event.Study)
 }
 
-func (a *audit) addMandate(record *fedfencev1.Record, studyID uint32) error {
+func (a *audit) addMandate(record *fedfencev1.Record, studyID uint32) (err error) {
 	study := a.studies[studyID]
 	if study == nil {
 		study = &studyAudit{reader: a.reader, study: a.reader.GetStudy(studyID), firstGrantPosition: record.Position}
 		a.studies[studyID] = study
 	}
-	if record.Command.GetKind() == nil {
+	grant := &protocol.Grant{Study: studyID}
+	if record.Command.GetKind() != nil {
+		if grant, err = schema.ParseRecordedPayload[*protocol.Grant](record.Command.GetGrant()); err != nil {
+			return err
+		}
+	} else if !a.listsUnavailableGrants {
 		return nil // The mandate has ended: the grant of any other stays in the database.
-	}
-	grant, err := schema.ParseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
-	if err != nil {
-		return err
 	}
 	mandate := &fedfencev1.AuditMandate{
 		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ConvertScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,

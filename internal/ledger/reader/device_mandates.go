@@ -59,6 +59,7 @@ func sumChargesSinceRestore(ctx context.Context, s *Snapshot, patient protocol.P
 	spentByStudy := make(map[uint32]uint64)
 	for windowStart := restorePosition + 1; windowStart != 0; {
 		a := newAudit(s, patient, s.Position, 0)
+		a.allowsUnavailableRecords, a.listsUnavailableGrants = true, true
 		if err := a.readWindow(ctx, windowStart, windowSize); err != nil {
 			return nil, err
 		}
@@ -81,17 +82,26 @@ func sumChargesSinceRestore(ctx context.Context, s *Snapshot, patient protocol.P
 }
 
 // findRestorePosition returns the position of the restore in the patient's history that replaced clusterID, or else of the last restore.
+// If that restore can be an unavailable record, it returns the earliest such position, so that no charge is omitted.
 func (a *audit) findRestorePosition(ctx context.Context, clusterID []byte) (uint64, error) {
-	restorePosition := a.reader.RestorePosition
-	err := a.scanEvents(0, restorePosition, func(position uint64, event schema.ConsentEvent) error {
-		if event.Study != protocol.AllStudies {
+	lastPosition := a.reader.RestorePosition
+	restorePosition := lastPosition
+	a.allowsUnavailableRecords = true
+	err := a.scanEvents(0, lastPosition+1, func(position uint64, event schema.ConsentEvent) error {
+		if event.Study != protocol.AllStudies || position == restorePosition {
 			return nil
 		}
 		record, err := a.readRecord(position)
-		if bytes.Equal(record.GetCommand().GetRestore().GetPreviousClusterId(), clusterID) {
+		switch {
+		case err != nil:
+			return err
+		case bytes.Equal(record.Command.GetRestore().GetPreviousClusterId(), clusterID):
 			restorePosition = position
+			return schema.ErrStopScan
+		case record.Command.Kind == nil && len(record.Ended) == 0: // The record of a restore lists no mandate.
+			restorePosition = min(restorePosition, position)
 		}
-		return errors.Join(err, ctx.Err())
+		return ctx.Err()
 	})
 	return restorePosition, err
 }

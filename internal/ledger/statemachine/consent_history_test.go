@@ -57,11 +57,7 @@ func TestConsentHistoryNeedsNoSegmentWhoseRepairHasFailed(t *testing.T) {
 	require.NoError(t, m.fileSystem.RemoveAll("state/segments"))
 	_, err := m.ledger.GetConsentHistory(t.Context(), protocol.PatientID{1}, 0, nil)
 	require.ErrorAs(t, err, new(*segment.MissingError), "no repair was attempted")
-	replicator, err := segment.NewReplicator(m.ledger.segments, func() []segment.Source { return nil }, nil)
-	require.NoError(t, err)
-	for _, reference := range m.ledger.ListSegments() {
-		require.ErrorIs(t, replicator.RepairSegment(t.Context(), reference), segment.ErrLost)
-	}
+	failSegmentRepairs(t, m.ledger)
 
 	for patient, actual := range readHistories() {
 		expected := complete[patient]
@@ -77,4 +73,13 @@ func TestConsentHistoryNeedsNoSegmentWhoseRepairHasFailed(t *testing.T) {
 	}
 	_, err = m.ledger.GetAudit(t.Context(), protocol.PatientID{1}, 0, 1, nil)
 	require.ErrorAs(t, err, new(*segment.MissingError))
+}
+
+// failSegmentRepairs marks every segment of l as unavailable. Their files must be missing.
+func failSegmentRepairs(t *testing.T, l *Ledger) {
+	replicator, err := segment.NewReplicator(l.segments, func() []segment.Source { return nil }, nil)
+	require.NoError(t, err)
+	for _, reference := range l.ListSegments() {
+		require.ErrorIs(t, replicator.RepairSegment(t.Context(), reference), segment.ErrLost)
+	}
 }

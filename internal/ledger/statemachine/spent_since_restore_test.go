@@ -8,12 +8,25 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestDeviceMandateHasTheChargesSinceTheRestoreOfTheCountedCluster(t *testing.T) {
+	// A lost record that ended no mandate could be the restore of any cluster that no other record names.
+	t.Run("earlier records lost", func(t *testing.T) {
+		checkChargesSinceRestore(t, archive.SpanLength, map[protocol.ClusterID]uint64{{}: 80, {1}: 40, {9}: 80})
+	})
+	t.Run("restores and later grants lost", func(t *testing.T) {
+		checkChargesSinceRestore(t, 2, map[protocol.ClusterID]uint64{{}: 80, {1}: 80, {9}: 80})
+	})
+}
+
+// checkChargesSinceRestore commits revocationCount revocations before two restores, and finally deletes the first record segment.
+func checkChargesSinceRestore(t *testing.T, revocationCount int, expectedAfterLoss map[protocol.ClusterID]uint64) {
 	s := newScript(t)
 	s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 100, Charge: 10}, ""), false)
+	s.requireAccepted(s.newWrite(t, 0, protocol.AllStudies, nil, 0))
 	s.requireAccepted(s.newPublication(s.grantMandate()))
 	getSpentSinceRestore := func(countedClusterID []byte) uint64 {
 		listed, err := s.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, s.key, 0, countedClusterID)
@@ -21,6 +34,9 @@ func TestDeviceMandateHasTheChargesSinceTheRestoreOfTheCountedCluster(t *testing
 		return listed.Mandates[0].SpentSinceRestore
 	}
 	require.Zero(t, getSpentSinceRestore([]byte{9}))
+	for range revocationCount {
+		s.commitOperation(s.newWrite(t, 0, protocol.AllStudies, nil, 0))
+	}
 	restored := s.replayRecords(t)
 	require.NoError(t, s.ledger.Close())
 	s.ledger = restored
@@ -57,5 +73,17 @@ func TestDeviceMandateHasTheChargesSinceTheRestoreOfTheCountedCluster(t *testing
 		for cluster, expected := range map[protocol.ClusterID]uint64{{}: 80, {1}: 40, {9}: 40} {
 			require.Equal(t, expected, getSpentSinceRestore(cluster[:]), "cluster %v, window size %d", cluster, windowSize)
 		}
+	}
+
+	for range archive.SpanLength {
+		revocation := s.newWrite(t, 1, privateStudy, nil, 0)
+		changePayload(t, func(r *protocol.Revocation) { r.Cluster = protocol.ClusterID{2} })(revocation.command)
+		commitOperation(revocation)
+	}
+	require.NoError(t, archive.NewArchiver(restored.current.Load().db).WriteSegment(archive.RecordSeries))
+	require.NoError(t, restored.options.FS.RemoveAll("state/segments"))
+	failSegmentRepairs(t, restored)
+	for cluster, expected := range expectedAfterLoss {
+		require.Equal(t, expected, getSpentSinceRestore(cluster[:]), "cluster %v without the record segment", cluster)
 	}
 }
