@@ -39,6 +39,24 @@ func TestCriterionHasOneValue(t *testing.T) {
 	}
 }
 
+func TestCriterionRefusesCharactersThatAnEditorAdded(t *testing.T) {
+	for text, expected := range map[string]string{
+		"pregnant != yes\u200b": `\u200b" has an invisible`, "pregnant != \"\u200eyes\"": "invisible", "pregnant != y\u00ades": "invisible",
+		"pregnant != yes\u00a0# comment": "comment", "pregnant != «yes": "several values", "sex != F\u00a0or M": "several values",
+	} {
+		_, err := protocol.ParseCriterion(text)
+		require.ErrorContains(t, err, expected, text)
+	}
+	for value, expected := range map[string]string{
+		"«yes»": "yes", "«\u00a0yes\u00a0»": "yes", "„yes“": "yes", "\u00a0\"yes\"": "yes", "\u00a0yes": "yes", `"ward #2"`: "ward #2",
+		"می\u200cرود": "می\u200cرود",
+	} {
+		criterion, err := protocol.ParseCriterion("pregnant != " + value)
+		require.NoError(t, err)
+		require.Equal(t, expected, criterion.Value)
+	}
+}
+
 func TestCriterionRefusesAnUnquotedDate(t *testing.T) {
 	for _, date := range []string{"2024-03-15", "15/3/2024"} {
 		_, err := protocol.ParseCriterion("visit != " + date)
