@@ -12,7 +12,9 @@ import (
 
 var (
 	missingMarkers = []string{"", "?", "na", "n/a", "#n/a", "nan", "null"}
-	unknownPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—])$`)
+	unknownPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—]|#[a-z/0]+[!?]|err:[0-9]{3})$`)
+	// answerPattern matches the words whose letter case, unlike that of the genotypes AA and Aa, has no meaning.
+	answerPattern = regexp.MustCompile(`(?i)^(yes|no|có|không)$`)
 	// wholeNumberPattern matches an integer without leading zeros, and any decimals that are zero.
 	wholeNumberPattern = regexp.MustCompile(`^(0|-?[1-9][0-9]*)(?:[.,]0+)?$`)
 	// scientificPattern matches the format %e, which no code has.
@@ -85,6 +87,10 @@ func FindValue(values []string, cell string) int {
 // HasValue is FindValue for one value.
 func HasValue(cell, value string) bool { return FindValue([]string{value}, cell) == 0 }
 
+func isSameAnswer(cell, value string) bool {
+	return answerPattern.MatchString(CleanText(value)) && strings.EqualFold(CleanText(cell), CleanText(value))
+}
+
 // CompareValue reports whether cell is in the relation operator, one of = != < <= > >=, to value.
 // An unknown cell is in none, unless it is value itself. Only numbers are ordered.
 func CompareValue(cell, operator, value, decimalSeparator string) bool {
@@ -99,7 +105,7 @@ func CompareValue(cell, operator, value, decimalSeparator string) bool {
 		if HasValue(cell, value) || decimalSeparator == DecimalComma && HasValue(replaceDecimalComma(cell), value) {
 			return operator == "="
 		}
-		return operator == "!=" && !IsUnknown(cell)
+		return operator == "!=" && !IsUnknown(cell) && !isSameAnswer(cell, value)
 	}
 	limit, _ := ParseNumber(value, DecimalPoint)
 	return isNumber && (number < limit && strings.HasPrefix(operator, "<") ||

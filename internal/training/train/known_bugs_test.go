@@ -37,3 +37,13 @@ func TestKnownBugEligibilityReadsOtherLetterCase(t *testing.T) {
 	isEligible, _ := csvfile.HasEligibleRow(path, terms)
 	require.True(t, isEligible, "the decision now agrees with the reader: update eligibility-reads-other-letter-case.md")
 }
+
+// This is an expected failure: it passes while journal/bugs/exclusion-reads-other-spelling.md is open.
+func TestKnownBugExclusionReadsOtherSpelling(t *testing.T) {
+	terms := &protocol.Terms{Criteria: []protocol.Criterion{{Column: "smoker", Operator: "!=", Value: "current"}}}
+	for cell, expected := range map[string]bool{"current": false, "Current": true} {
+		isEligible, err := csvfile.HasEligibleRow(writeFile(t, "smoker,pulse\n"+cell+",70\n"), terms)
+		require.NoError(t, err)
+		require.Equal(t, expected, isEligible, "cell %q: update exclusion-reads-other-spelling.md", cell)
+	}
+}

@@ -17,7 +17,11 @@ import numpy as np
 from fedfence.errors import InvalidDataError
 
 _MISSING_MARKERS = ("", "?", "na", "n/a", "#n/a", "nan", "null")
-_UNKNOWN_PATTERN = re.compile(r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]")
+_UNKNOWN_PATTERN = re.compile(
+    r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]|#[a-z/0]+[!?]|err:[0-9]{3}"
+)
+# The letter case of these words, unlike that of the genotypes AA and Aa, has no meaning.
+_ANSWERS = ("yes", "no", "có", "không")
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
 _WHOLE_NUMBER_PATTERN = re.compile(r"(?!-?[1-9][0-9]{0,2},000$)(0|-?[1-9][0-9]*)(?:[.,]0+)?")
 _SCIENTIFIC_PATTERN = re.compile(r"-?[0-9][.,][0-9]+[eE][+-][0-9]+")
@@ -158,4 +162,6 @@ def meets_criterion(
     spellings = [cell, _replace_decimal_comma(cell)] if decimal_separator == "," else [cell]
     if any(find_value([value], spelling) == 0 for spelling in spellings):
         return comparison == "="
+    if _normalize_value(cell).lower() == _normalize_value(value).lower() in _ANSWERS:
+        return False
     return comparison == "!=" and not (is_missing(cell) or _UNKNOWN_PATTERN.fullmatch(_normalize_value(cell)))
