@@ -12,6 +12,9 @@ import (
 // ScrubBytesPerSecond is the rate for ScrubNextModel: 45 GB a day. A request to another server costs one second.
 const ScrubBytesPerSecond = 512 << 10
 
+// objectProbeTimeout bounds the scrub's wait for a stalled object store, whose own timeout is minutes.
+const objectProbeTimeout = 2 * time.Second
+
 // ScrubNextModel verifies one model and repairs it if necessary. Successive
 // calls cycle through the committed models that have their own files. It returns the bytes that it read,
 // by which the caller paces it, and whether it completed a cycle.
@@ -43,13 +46,29 @@ func (s *Store) recordAbsentFile(ctx context.Context, model committedModel) erro
 func (s *Store) verifyModel(ctx context.Context, model committedModel, checkInterval time.Duration) (sizeBytes int, err error) {
 	data, err := s.readOrRebuildFile(model)
 	if err != nil && !s.isArchived(model) { // Segments have their own scrub.
-		if err = s.repairModel(ctx, model, checkInterval); err != nil && !s.needsLocalCopy(model) && s.needsFile(model) {
+		if err = s.probeObjectStore(ctx, model); err == nil {
+			err = s.repairModel(ctx, model, checkInterval)
+		}
+		if err != nil && !s.needsLocalCopy(model) && s.needsFile(model) {
 			err = s.repairUnuploadedModel(ctx, model, err)
 		}
 		return ScrubBytesPerSecond, err
 	}
 	s.setMissing(model, false)
 	return len(data), nil
+}
+
+// probeObjectStore returns an error if repairModel would wait for an unreachable object store before it counts model as missing.
+func (s *Store) probeObjectStore(ctx context.Context, model committedModel) error {
+	if s.needsLocalCopy(model) || s.getProgress(model.version.GetStudyId()).MissingVersions.hasVersion(model.version.GetNumber()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, objectProbeTimeout)
+	defer cancel()
+	if _, err := s.config.Objects.CheckObject(ctx, model.getHash(), 0); errors.Is(err, objectstore.ErrUnreachable) {
+		return err
+	}
+	return nil
 }
 
 // repairUnuploadedModel counts a model without a verified object as missing, and fetches it. It returns repairErr if no peer supplies it.

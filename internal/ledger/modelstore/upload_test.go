@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -125,12 +126,12 @@ func TestScrubRepairsAnUnuploadedModelWhileTheObjectStoreFails(t *testing.T) {
 			} else {
 				f.overwriteFile(f.getModelPath(1), damage)
 			}
-			require.ErrorIs(t, f.runScrubSteps(t.Context(), 3), objectstore.ErrUnreachable)
+			require.ErrorIs(t, f.runScrubCycle(t.Context()), objectstore.ErrUnreachable)
 			require.EqualValues(t, 1, f.CountMissingModels())
 			require.Empty(t, f.ListLostModels())
 
 			f.peers = []Peer{source.fetchModel}
-			require.NoError(t, f.runScrubSteps(t.Context(), 3))
+			require.NoError(t, f.runScrubCycle(t.Context()))
 			require.Zero(t, f.CountMissingModels())
 			f.requireFiles(string(initialModel), "first", "head")
 		})
@@ -144,6 +145,44 @@ type stalledObjectStore struct {
 func (*stalledObjectStore) ReadObject(ctx context.Context, _ [32]byte) ([]byte, error) {
 	<-ctx.Done()
 	return nil, objectstore.ErrUnreachable
+}
+
+func (s *stalledObjectStore) CheckObject(ctx context.Context, hash [32]byte, _ time.Duration) (bool, error) {
+	_, err := s.ReadObject(ctx, hash)
+	return false, err
+}
+
+func TestScrubCoversAnUnuploadedModelWhileTheObjectStoreIsStalled(t *testing.T) {
+	for _, damage := range []string{"absent", "corrupt", "absent without a peer"} {
+		t.Run(damage, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, _ := newCopyFixture(t)
+				f.config.Objects = new(stalledObjectStore)
+				// Each cycle begins with version 0, even after its eviction.
+				require.NoError(t, f.fs.Remove(f.getModelPath(0)))
+				f.updateProgress(studyID, func(p *studyProgress) { p.UploadedVersion, p.EvictedVersion = 1, 1 })
+				if damage == "corrupt" {
+					f.overwriteFile(f.getModelPath(1), damage)
+				} else {
+					require.NoError(t, f.fs.Remove(f.getModelPath(1)))
+				}
+				if damage == "absent without a peer" {
+					f.peers = nil
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				require.ErrorIs(t, f.runScrubCycle(ctx), objectstore.ErrUnreachable)
+				require.NoError(t, ctx.Err())
+				if f.peers == nil {
+					require.EqualValues(t, 1, f.CountMissingModels())
+					require.Empty(t, f.ListLostModels())
+				} else {
+					require.Zero(t, f.CountMissingModels())
+					f.requireFiles("first", "head")
+				}
+			})
+		})
+	}
 }
 
 func TestRepairRetriesAPeerWhileTheObjectStoreIsStalled(t *testing.T) {
@@ -170,13 +209,13 @@ func TestScrubCountsNoEvictedModelWhileTheObjectStoreFails(t *testing.T) {
 	f.config.Objects = objects
 	require.NoError(t, f.UploadModels(t.Context()))
 	objects.IsUnreachable = true
-	require.ErrorIs(t, f.runScrubSteps(t.Context(), 3), objectstore.ErrUnreachable)
+	require.ErrorIs(t, f.runScrubCycle(t.Context()), objectstore.ErrUnreachable)
 	require.Zero(t, f.CountMissingModels())
 	f.requireFiles("head")
 }
 
-func (f *fixture) runScrubSteps(ctx context.Context, stepCount int) (joinedErr error) {
-	for range stepCount {
+func (f *fixture) runScrubCycle(ctx context.Context) (joinedErr error) {
+	for range f.findStudy(studyID).GetHeadVersion() + 1 {
 		_, _, err := f.ScrubNextModel(ctx)
 		joinedErr = errors.Join(joinedErr, err)
 	}
