@@ -13,13 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
 const (
-	repairPageSize    = 256
-	peerRetryInterval = 2 * time.Second
+	repairPageSize = 256
 	// maxParallelFetches and maxParallelFetchBytes bound the memory and the
 	// bandwidth of a replica that catches up.
 	maxParallelFetches    = 8
@@ -73,26 +71,8 @@ func (s *Store) fetchCopy(ctx context.Context, model committedModel) ([]byte, er
 	return data, err
 }
 
-// readObjectOrRetryPeers also asks the peers again until readObject returns, which takes minutes if the object store is stalled.
 func (s *Store) readObjectOrRetryPeers(ctx context.Context, model committedModel) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var retries errgroup.Group
-	var peerData []byte
-	retries.Go(func() (err error) {
-		defer cancel()
-		for timeutil.Sleep(ctx, peerRetryInterval) == nil {
-			if peerData, err = s.fetchFromPeers(ctx, model); err == nil {
-				return nil
-			}
-		}
-		return ctx.Err()
-	})
-	data, err := s.readObject(ctx, model)
-	cancel()
-	if retries.Wait() == nil {
-		return peerData, nil
-	}
-	return data, err
+	return segment.ReadObjectOrRetryPeers(ctx, model, s.readObject, s.fetchFromPeers)
 }
 
 // fetchFromPeers tries each peer once, beginning with the last that succeeded, so

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io/fs"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -37,6 +39,35 @@ func TestPromotionWaitsOnlyForSegmentsThatAPeerMayHold(t *testing.T) {
 	require.Error(t, r.RepairSegments(t.Context(), testReferences, nil))
 	require.True(t, r.HasPeerSegments(testReferences))
 	require.False(t, r.IsLost(testReference), "the object store has not answered")
+}
+
+// stalledObjectStore answers no read, and replicas retain all history.
+type stalledObjectStore struct{ objectstoretest.MemoryStore }
+
+func (*stalledObjectStore) IsRetainedLocally(int64) bool { return true }
+
+func (*stalledObjectStore) ReadObject(ctx context.Context, _ [32]byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRepairRetriesAPeerWhileTheObjectStoreIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		references, contents := encodeSegments(1)
+		r, startTime := openReplicator(t, vfs.NewMem(), new(stalledObjectStore)), time.Now()
+		r.listPeers = func() []Source {
+			return []Source{func(_ context.Context, reference Reference) ([]byte, error) {
+				if time.Since(startTime) < 5*time.Second {
+					return nil, context.DeadlineExceeded
+				}
+				return contents[reference.Hash], nil
+			}}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.NoError(t, r.RepairSegment(ctx, references[0]))
+		require.Empty(t, r.ListMissing(references))
+	})
 }
 
 func TestAcceptedLossNeedsTheAnswersOfHalfOfThePeers(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
@@ -32,6 +33,7 @@ const (
 	lostRetriesPerPass = 4
 	// objectCheckTimeout bounds the read of an object's header.
 	objectCheckTimeout = 10 * time.Second
+	peerRetryInterval  = 2 * time.Second
 )
 
 // ErrLost means that every source answered, and none has an intact copy.
@@ -171,10 +173,12 @@ func (r *Replicator) StoreSegment(reference Reference, data []byte) error {
 // fetchCopy asks the object store first only for a segment that the peers delete, so that neither's outage delays what the other holds.
 func (r *Replicator) fetchCopy(ctx context.Context, reference Reference, readObject Source) ([]byte, error) {
 	sources := []Source{r.fetchFromPeers}
-	if r.objects != nil {
-		if sources = append(sources, readObject); !r.objects.IsRetainedLocally(reference.TimeMs) {
-			slices.Reverse(sources)
-		}
+	if r.objects != nil && r.objects.IsRetainedLocally(reference.TimeMs) {
+		sources = append(sources, func(ctx context.Context, reference Reference) ([]byte, error) {
+			return ReadObjectOrRetryPeers(ctx, reference, readObject, r.fetchFromPeers)
+		})
+	} else if r.objects != nil {
+		sources = []Source{readObject, r.fetchFromPeers}
 	}
 	var unanswered []error
 	for _, fetch := range sources {
@@ -186,6 +190,28 @@ func (r *Replicator) fetchCopy(ctx context.Context, reference Reference, readObj
 		}
 	}
 	return nil, cmp.Or(errors.Join(unanswered...), ErrLost)
+}
+
+// ReadObjectOrRetryPeers calls fetchFromPeers every peerRetryInterval until readObject returns, which takes minutes if the object store is stalled.
+func ReadObjectOrRetryPeers[Key any](ctx context.Context, key Key, readObject, fetchFromPeers func(context.Context, Key) ([]byte, error)) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var retries errgroup.Group
+	var peerData []byte
+	retries.Go(func() (err error) {
+		defer cancel()
+		for timeutil.Sleep(ctx, peerRetryInterval) == nil {
+			if peerData, err = fetchFromPeers(ctx, key); err == nil {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	data, err := readObject(ctx, key)
+	cancel()
+	if retries.Wait() == nil {
+		return peerData, nil
+	}
+	return data, err
 }
 
 // fetchFromPeers returns fs.ErrNotExist if every peer answered without an intact copy, or enough for an accepted loss. It begins with
