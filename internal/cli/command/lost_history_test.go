@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -17,4 +18,21 @@ func TestDataLossIsNotExplainedAsAMissingMajority(t *testing.T) {
 	err := ExplainUnavailability(&client.UnavailableError{ServerErrors: []error{syscall.ECONNREFUSED, lossErr}})
 	require.ErrorContains(t, err, "fedfence backup repair")
 	require.NotContains(t, err.Error(), "majority")
+}
+
+func TestMajorityHintIsOmittedIfAReplicaReportsAnotherCause(t *testing.T) {
+	for message, expectsHint := range map[string]bool{
+		"replica cannot reach the object store":                                              false,
+		"this credential has 10000 rejected commands, so the command waits until this cause": false,
+		"the caller has used up its storage quota, which refills with time":                  false,
+		"no ledger majority answered before the timeout":                                     true,
+		"replica has no leader":                                                              true,
+		"replica is recovering":                                                              true,
+		"replica is shutting down":                                                           true,
+	} {
+		serverErr := fmt.Errorf("ledger-1: %w", connect.NewWireError(connect.CodeUnavailable, errors.New(message)))
+		err := ExplainUnavailability(&client.UnavailableError{ServerErrors: []error{syscall.ETIMEDOUT, serverErr}})
+		require.ErrorContains(t, err, message)
+		require.Equal(t, expectsHint, strings.Contains(err.Error(), "must be running"), message)
+	}
 }

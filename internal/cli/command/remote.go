@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -115,12 +116,21 @@ func ExplainUnavailability(err error) error {
 	if slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) == connect.CodeDataLoss }) {
 		return fmt.Errorf("%w\nNo replica has an intact copy of this history. The operator can put it back with 'fedfence backup repair'", err)
 	}
+	if slices.ContainsFunc(unavailable.ServerErrors, reportsOtherCause) {
+		return err
+	}
 	for _, serverErr := range unavailable.ServerErrors {
 		if !errors.Is(serverErr, syscall.ECONNREFUSED) {
-			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one", err)
+			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one. A read of old history also needs the object store, if there is one", err)
 		}
 	}
 	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
+}
+
+// reportsOtherCause reports whether serverErr is a replica's answer that a missing majority does not explain, such as a quota.
+func reportsOtherCause(serverErr error) bool {
+	return connect.IsWireError(serverErr) && connect.CodeOf(serverErr) == connect.CodeUnavailable &&
+		!slices.ContainsFunc([]string{"majority", "no leader", "recovering", "shutting down"}, func(cause string) bool { return strings.Contains(serverErr.Error(), cause) })
 }
 
 // FetchLedgerTime returns the time against which the ledger compares expiries and start times. The local clock may be wrong.

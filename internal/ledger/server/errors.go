@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
@@ -97,6 +98,9 @@ func (s *server) translateError(procedure string, err error) error {
 		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "%v", err)
 	case errors.Is(err, modelstore.ErrMissing):
 		return connect.NewError(connect.CodeDataLoss, err)
+	case errors.Is(err, objectstore.ErrUnreachable):
+		s.logger.Warn("request failed", "procedure", procedure, "error", err)
+		return newUnavailableError("replica cannot reach the object store")
 	case errors.Is(err, replica.ErrInvalidMembership), errors.Is(err, reader.ErrInvalidPageToken):
 		return rejectRequest(reasonInvalidArgument, "%v", err)
 	}

@@ -25,6 +25,8 @@ type Rotation struct {
 	directory  string
 	secret     *pki.RoleSecret
 	recipients []Certificate
+	// expiredCertificates would be recipients if they had not expired.
+	expiredCertificates []Certificate
 }
 
 // PrepareRotation draws the secret that follows trust's, and encrypts it to each unexpired certificate of the role
@@ -60,7 +62,11 @@ func (r *Rotation) sealSecret(revokedNames []string) error {
 		return err
 	}
 	for _, certificate := range certificates {
-		if certificate.Role != r.secret.Role || slices.Contains(revokedNames, certificate.Name) || time.Now().After(certificate.NotAfter) {
+		if certificate.Role != r.secret.Role || slices.Contains(revokedNames, certificate.Name) {
+			continue
+		}
+		if time.Now().After(certificate.NotAfter) {
+			r.expiredCertificates = append(r.expiredCertificates, certificate)
 			continue
 		}
 		ciphertext, err := r.secret.SealValue(certificate.Certificate)
@@ -75,6 +81,13 @@ func (r *Rotation) sealSecret(revokedNames []string) error {
 
 // CheckRecipient returns an error unless the secret is encrypted to the named node's certificate with serialNumber, or to any if that is empty.
 func (r *Rotation) CheckRecipient(name string, serialNumber []byte) error {
+	isInUse := func(c Certificate) bool {
+		return c.Name == name && (len(serialNumber) == 0 || bytes.Equal(c.SerialNumber.Bytes(), serialNumber))
+	}
+	if !slices.ContainsFunc(r.recipients, isInUse) && slices.ContainsFunc(r.expiredCertificates, isInUse) {
+		return fmt.Errorf("the certificate of node %s has expired: run 'fedfence credential renew', and install the file on the node. "+
+			"If it is already renewed, use that copy of the cluster directory, and repeat the command once the node has loaded the file", name)
+	}
 	if !slices.ContainsFunc(r.recipients, func(c Certificate) bool { return c.Name == name }) {
 		return fmt.Errorf("%s has no unexpired certificate of node %s: use the copy of the cluster directory that added it",
 			getCertificateDirectory(r.directory), name)
