@@ -65,7 +65,9 @@ func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (
 	data, err = s.readVerifiedModel(model)
 	// A gateway does not call SalvageModels, so it asks for the replicas' files.
 	if err != nil && s.isArchived(model) && (!s.config.KeepsNoCopies || !s.isLostSegmentError(err)) {
-		return nil, nil, err
+		if data, err = s.repairSalvagedModel(ctx, model, err); err != nil {
+			return nil, nil, err
+		}
 	} else if err != nil {
 		if data, err = s.fetchModel(ctx, model); err != nil {
 			return nil, nil, err

@@ -6,9 +6,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
+
+// salvagedReadTimeout keeps a peer that does not answer from using up the timeout of a read of a lost model.
+const salvagedReadTimeout = time.Second
 
 // getFileMaskBit returns the bit of the model in a result of GetFileMask.
 func (m committedModel) getFileMaskBit() uint64 {
@@ -68,4 +72,22 @@ func (s *Store) SalvageModels(ctx context.Context, studyID uint32, firstVersion,
 		p.SkippedBlocks = p.SkippedBlocks.setVersion(firstVersion, firstVersion <= p.ArchivedVersion)
 	})
 	return firstErr
+}
+
+// repairSalvagedModel fetches a model of a lost segment, if other models of its block have local files. Otherwise it returns readErr.
+func (s *Store) repairSalvagedModel(ctx context.Context, model committedModel, readErr error) ([]byte, error) {
+	if !s.isLostSegmentError(readErr) {
+		return nil, readErr
+	}
+	if mask, _ := s.GetFileMask(model.version.GetStudyId(), getNextBlockStart(model.version.GetNumber())-auditindex.BlockSize); mask == 0 {
+		return nil, readErr
+	}
+	ctx, cancel := context.WithTimeout(ctx, salvagedReadTimeout)
+	defer cancel()
+	data, err := s.fetchFromPeers(ctx, model)
+	if err != nil {
+		return nil, readErr
+	}
+	_ = s.storeFetchedModel(model, data) // SalvageModels repeats and reports a failed write.
+	return data, nil
 }

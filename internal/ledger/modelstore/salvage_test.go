@@ -42,6 +42,22 @@ func TestSalvageSkipsCorruptFilesAndReportsAFailedWrite(t *testing.T) {
 	f.requireLocalModel(auditindex.BlockSize, []byte("64"))
 }
 
+func TestReadRepairsASalvagedFile(t *testing.T) {
+	f, _ := newSalvageFixture(t)
+	require.NoError(t, f.SalvageModels(t.Context(), studyID, 1, math.MaxUint64-1))
+	require.NoError(t, f.fs.Remove(f.getModelPath(2)))
+	f.overwriteFile(f.getModelPath(3), "corrupt")
+	for version, expected := range map[uint64]string{2: "2", 3: "3"} {
+		model, _, err := f.ReadModel(t.Context(), studyID, version)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(model))
+		f.requireLocalModel(version, model)
+	}
+	_, _, err := f.ReadModel(t.Context(), studyID, 1)
+	require.ErrorAs(t, err, new(*segment.MissingError))
+	require.Empty(t, f.ListLostModels())
+}
+
 func TestGatewayReadsTheFilesOfALostSegmentFromReplicas(t *testing.T) {
 	gateway, _ := newSalvageFixture(t)
 	gateway.config.KeepsNoCopies = true

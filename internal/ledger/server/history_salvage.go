@@ -17,6 +17,8 @@ import (
 // maxSurveyedBlockCount keeps a request below smallRequestBytes.
 const maxSurveyedBlockCount = 128
 
+const salvageScrubInterval = 30 * time.Second
+
 // isSalvageable reports whether a segment is lost, and the peers can list their files of its models.
 func (s *server) isSalvageable(reference segment.Reference) bool {
 	return s.segments.IsLost(reference) && !protocol.IsGateway(s.name) && s.ledger.GetState().ClusterVersion >= historyClusterVersion
@@ -38,6 +40,11 @@ func (s *server) salvageNewLosses(ctx context.Context) error {
 		}
 	}
 	return s.salvageSegments(ctx, s.needsSalvage, quorumTimeout)
+}
+
+// scrubSalvagedModels verifies and repairs the files of salvageNewLosses, which the scrub of the model store skips as archived.
+func (s *server) scrubSalvagedModels(ctx context.Context) error {
+	return s.salvageSegments(ctx, s.isSalvageable, quorumTimeout)
 }
 
 // salvageSegments updates salvagedSegments for the segments that isSelected accepts. timeout bounds each survey of the peers.

@@ -49,6 +49,7 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 		loops.Go(func() { m.repeatPass(ctx, "model scrub", maintenanceInterval, m.scrubModels) })
 		loops.Go(func() { m.repeatPass(ctx, "accepted losses", acceptedLossInterval, m.recordAllRepairs) })
 		loops.Go(func() { m.repeatPass(ctx, "models of lost segments", maintenanceInterval, m.salvageNewLosses) })
+		loops.Go(func() { m.repeatPass(ctx, "scrub of salvaged models", salvageScrubInterval, m.scrubSalvagedModels) })
 	}
 	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
 	loops.Go(func() { m.repeatPass(ctx, "file check", recoveryPollInterval, m.checkFiles) })
