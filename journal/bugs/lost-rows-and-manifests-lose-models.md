@@ -6,4 +6,4 @@
 - **Cause:** the model store and a backup's snapshot took hashes only from those two segments, and skipped the other versions. The database or a segment of records still had each record without its manifest.
 - **Fix:** both search those records, within the block's time range.
 - **Test:** `TestModelsOutlastTheLossOfTheirVersionRowsAndManifests`, on real processes, fails without the fix. `TestStubSearch…` cover the search.
-- **Cost:** after each start, one scan of all records in the time range of such a block. If the segment of those records is lost too, the versions are [still skipped](unlisted-models-are-not-copied.md).
+- **Cost:** after each start, one scan of all records in the time range of such a block. If the segment of those records is lost too, [the rounds supply the hashes](lost-rows-manifests-and-records-lose-models.md).

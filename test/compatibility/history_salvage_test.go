@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -44,17 +45,26 @@ func (f *fixture) replaceDisks(cluster *localcluster.Cluster) {
 }
 
 func TestModelsOutlastTheLossOfTheirVersionRowsAndManifests(t *testing.T) {
+	requireModelOutlastsSegments(t, 2, func(table schema.Table) bool { return table == 0 || table == schema.VersionTable })
+}
+
+func TestModelsOutlastTheLossOfTheirVersionRowsManifestsAndRecords(t *testing.T) {
+	requireModelOutlastsSegments(t, 3, func(table schema.Table) bool { return table != schema.RoundTable })
+}
+
+// requireModelOutlastsSegments deletes the segmentCount segments with a model's hash that isLost selects. It then replaces all disks and restores a backup.
+func requireModelOutlastsSegments(t *testing.T, segmentCount int, isLost func(schema.Table) bool) {
 	f := extractFixture(t, version2Archive)
 	options := f.restoreCluster(3) // A restore writes each model to its own file.
 	expected := f.readFile(f.listModelPaths("ledger-0", "700")[0])
 	hash := sha256.Sum256(expected)
-	require.Equal(t, 2*3, f.deleteSegmentsIf(func(content []byte) bool {
+	require.Equal(t, segmentCount*3, f.deleteSegmentsIf(func(content []byte) bool {
 		// The fourth byte of a segment's first key is its table, or 0 in a segment of manifests.
 		_, index, _ := bytes.Cut(content, []byte("\n"))
-		return bytes.Contains(content, hash[:]) && (index[3] == 0 || index[3] == byte(schema.VersionTable))
+		return bytes.Contains(content, hash[:]) && isLost(schema.Table(index[3]))
 	}))
 	cluster := clustertest.StartCluster(t, options)
-	f.waitForOutput(false, "0 models and 2 segments are lost", "status")
+	f.waitForOutput(false, fmt.Sprintf("0 models and %d segments are lost", segmentCount), "status")
 	f.runCommand("backup", "accept-loss", "--yes")
 	f.replaceDisks(cluster)
 	require.Len(t, f.listModelPaths("*", "700"), 3)
@@ -83,7 +93,15 @@ func TestRepairCoversTheLossesThatARepairedSegmentReveals(t *testing.T) {
 	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
 }
 
-func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
+func (f *fixture) waitForFileCount(expectedCount int) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool {
+		return len(f.listModelPaths("*", "200")) == expectedCount && len(f.listModelPaths("*", "201")) == expectedCount
+	}, 2*time.Minute, 50*time.Millisecond)
+}
+
+// startSalvagedCluster returns a cluster that has lost the model of round 200 and its segment. Each replica has the segment's other models as files.
+func startSalvagedCluster(t *testing.T) (*fixture, *localcluster.Cluster) {
 	f := extractFixture(t, version2Archive)
 	options := f.restoreCluster(3)
 	lostPath := f.listModelPaths("ledger-2", "200")[0]
@@ -92,13 +110,7 @@ func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
 	// A directory at lostPath prevents the repair of that model, so ledger-2 cannot archive its block.
 	require.NoError(t, os.Mkdir(lostPath, 0o700))
 	cluster := clustertest.StartCluster(t, options)
-	waitForFileCount := func(expectedCount int) {
-		t.Helper()
-		require.Eventually(t, func() bool {
-			return len(f.listModelPaths("*", "200")) == expectedCount && len(f.listModelPaths("*", "201")) == expectedCount
-		}, 2*time.Minute, 50*time.Millisecond)
-	}
-	waitForFileCount(1)
+	f.waitForFileCount(1)
 	names := cluster.ListNodes(pki.RoleLedger)
 	for _, name := range names {
 		require.NoError(t, cluster.TerminateNode(name))
@@ -110,7 +122,11 @@ func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
 	}
 	f.waitForOutput(true, "It is safe", "member", "safe-to-stop", "ledger-2")
 	require.Len(t, f.listModelPaths("*", "201"), 3)
+	return f, cluster
+}
 
+func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
+	f, cluster := startSalvagedCluster(t)
 	// A check of the files also covers the copies.
 	require.NoError(t, os.Remove(f.listModelPaths("ledger-0", "201")[0]))
 	f.waitForOutput(true, "It is safe", "member", "safe-to-stop", "ledger-2")
@@ -122,7 +138,31 @@ func TestReplicasCopyTheIntactModelsOfALostSegment(t *testing.T) {
 	require.EqualValues(t, 1, f.runCommand("backup", "new-backup")["lost_model_count"])
 
 	require.EqualValues(t, 0, f.runCommand("backup", "repair", "backup")["remaining_count"])
-	waitForFileCount(0)
+	f.waitForFileCount(0)
+}
+
+func TestScrubRepairsACopiedModelOfALostSegment(t *testing.T) {
+	f, _ := startSalvagedCluster(t)
+	// Unlike ledger-2, ledger-0 has completed its check of the files for safe-to-stop.
+	require.NoError(t, os.Remove(f.listModelPaths("ledger-0", "201")[0]))
+	require.Eventually(t, func() bool { return len(f.listModelPaths("*", "201")) == 3 }, 2*time.Minute, 50*time.Millisecond)
+}
+
+func TestBackupCountsTheModelsThatNoSegmentLists(t *testing.T) {
+	f := extractFixture(t, version2Archive)
+	options := f.restoreCluster(1)
+	hash := sha256.Sum256(f.readFile(f.listModelPaths("ledger-0", "700")[0]))
+	segmentCount := f.deleteSegmentsIf(func(content []byte) bool { return bytes.Contains(content, hash[:]) })
+	f.waitForMetric(clustertest.StartCluster(t, options), "ledger-0", "fedfence_ledger_lost_segments", segmentCount)
+	lostCount := f.runCommand("backup", "new-backup")["lost_model_count"]
+	expectedCount := len(f.listPaths("backup/models/*/*")) - len(f.listPaths("new-backup/models/*/*"))
+	require.Positive(t, expectedCount)
+	require.EqualValues(t, expectedCount, lostCount)
+	require.EqualValues(t, expectedCount, f.runCommand("backup", "new-backup")["lost_model_count"])
+	require.EqualValues(t, expectedCount, f.runCommand("backup", "verify", "new-backup")["lost_model_count"])
+
+	f.runCommand("backup", "repair", "backup")
+	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
 }
 
 // This is an expected failure: it passes while journal/bugs/unlisted-models-are-not-copied.md is open.

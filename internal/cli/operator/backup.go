@@ -64,14 +64,17 @@ func runBackupStages(cmd *cobra.Command, verb string, run func(backup.StartStage
 		TimeMs           int64              `json:"time_ms"`
 		LostModelCount   int                `json:"lost_model_count"`
 		LostSegmentCount int                `json:"lost_segment_count"`
-	}{manifest.Cluster.ID, manifest.Position, manifest.TimeMs, len(manifest.LostModels), manifest.CountLostSegments()}
+	}{manifest.Cluster.ID, manifest.Position, manifest.TimeMs, manifest.CountLostModels(), manifest.CountLostSegments()}
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "%s cluster %s through %s.\n", verb, record.ClusterID, describeBackupEnd(manifest))
 		if record.LostSegmentCount > 0 {
 			fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d segments of old records. The backup has the ledger's state after them.\n", record.LostSegmentCount)
 		}
-		if record.LostModelCount > 0 {
-			fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d models. manifest.json lists them.\n", record.LostModelCount)
+		if len(manifest.LostModels) > 0 {
+			fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d models. manifest.json lists them.\n", len(manifest.LostModels))
+		}
+		if unlistedCount := record.LostModelCount - len(manifest.LostModels); unlistedCount > 0 {
+			fmt.Fprintf(writer, "Warning: the backup lacks the models of %d versions, whose hashes are only in the lost segments.\n", unlistedCount)
 		}
 	})
 }

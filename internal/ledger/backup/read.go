@@ -99,11 +99,13 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	if m.Snapshot == nil {
 		return models, nil
 	}
+	versionCount := 0
 	for snapshot := m.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
 		index, err := snapshot.loadIndex(directory)
 		if err != nil {
 			return nil, err
 		}
+		versionCount = max(versionCount, index.VersionCount)
 		for _, model := range index.Models {
 			models = append(models, modelReference{model.StudyID, model.Version, protocol.Hash(model.Hash), model.PublishTimeMs, 0})
 		}
@@ -112,7 +114,15 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 		return cmp.Or(cmp.Compare(a.studyID, b.studyID), cmp.Compare(a.version, b.version))
 	}
 	slices.SortFunc(models, compareModels)
-	return slices.CompactFunc(models, func(a, b modelReference) bool { return compareModels(a, b) == 0 }), nil
+	models = slices.CompactFunc(models, func(a, b modelReference) bool { return compareModels(a, b) == 0 })
+	listedCount := 0
+	for _, model := range models {
+		if model.position <= m.Snapshot.Position {
+			listedCount++
+		}
+	}
+	m.Snapshot.UnlistedModelCount = max(versionCount-listedCount, 0)
+	return models, nil
 }
 
 func (m *Manifest) listModels(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {

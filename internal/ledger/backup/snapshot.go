@@ -32,6 +32,8 @@ type Snapshot struct {
 	IndexHash string `json:"index_sha256"`
 	// LostSegments are those of the state that no source had.
 	LostSegments []segment.Reference `json:"lost_segments,omitempty"`
+	// UnlistedModelCount is the number of the state's versions whose model hashes the backup lacks. Manifest.scanRecords sets it.
+	UnlistedModelCount int `json:"unlisted_model_count,omitempty"`
 	// Previous is the snapshot before the gap, if any. Its state may have rows of LostSegments.
 	Previous *Snapshot `json:"previous,omitempty"`
 }
@@ -43,6 +45,8 @@ type snapshotIndex struct {
 	RevokedNames   []string                    `json:"revoked_nodes"`
 	CheckpointKeys []*fedfencev1.CheckpointKey `json:"checkpoint_keys"`
 	ArchiveKeys    []*fedfencev1.ArchiveKey    `json:"archive_keys"`
+	// VersionCount includes the versions that Models omits.
+	VersionCount int `json:"version_count"`
 }
 
 type indexedModel struct {
@@ -90,6 +94,14 @@ func (m *Manifest) CountLostSegments() int {
 		return 0
 	}
 	return len(m.Snapshot.LostSegments)
+}
+
+// CountLostModels returns the number of published models that the backup lacks, including those whose hashes are lost.
+func (m *Manifest) CountLostModels() int {
+	if m.Snapshot == nil {
+		return len(m.LostModels)
+	}
+	return len(m.LostModels) + m.Snapshot.UnlistedModelCount
 }
 
 // readPrefix returns the part of the backup that precedes the gap before m.Snapshot, which must not be nil.

@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -127,6 +128,9 @@ func (s *Snapshot) completeFiles(ctx context.Context, directory string, state *s
 	if index.Models, err = listSnapshotModels(directory, state); err != nil {
 		return err
 	}
+	for _, study := range state.ListStudies() {
+		index.VersionCount += int(study.GetHeadVersion()) + 1
+	}
 	data, err := json.Marshal(index)
 	if s.Position = head.Position; err == nil {
 		s.IndexHash, err = writeSnapshotFile(directory, data)
@@ -134,7 +138,7 @@ func (s *Snapshot) completeFiles(ctx context.Context, directory string, state *s
 	return err
 }
 
-// listSnapshotModels returns the model of each version whose row or record state has.
+// listSnapshotModels returns the model of each version whose row, record or rounds state has.
 func listSnapshotModels(directory string, state *statemachine.Ledger) (models []indexedModel, err error) {
 	lacksRow := make(map[versionKey]bool)
 	for _, study := range state.ListStudies() {
@@ -183,6 +187,20 @@ func listSnapshotModels(directory string, state *statemachine.Ledger) (models []
 			records, _, err := state.SearchVersionStubs(blocks[0].studyID, blocks[0].version)
 			return records, err
 		})
+	}
+	for _, study := range state.ListStudies() {
+		for number := uint64(1); err == nil && number <= study.GetHeadVersion(); number++ {
+			if !lacksRow[versionKey{study.GetId(), number}] {
+				continue
+			}
+			err = readUnlessLost(directory, state, func() error {
+				version, err := modelstore.FindVersionInRounds(state, study, number)
+				if version != nil {
+					models = append(models, indexedModel{study.GetId(), number, version.GetModelHash(), version.GetPublishTimeMs()})
+				}
+				return err
+			})
+		}
 	}
 	return models, err
 }

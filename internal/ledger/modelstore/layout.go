@@ -118,7 +118,7 @@ func (s *Store) getUploadableModel(studyID uint32, number uint64) (committedMode
 	return model, err
 }
 
-// listRecordedModels returns the models of count versions of one archived block, from their records instead of their rows.
+// listRecordedModels returns the models of count versions of one archived block, from their records or rounds instead of their rows.
 func (s *Store) listRecordedModels(study *fedfencev1.Study, firstNumber uint64, count int) (models []committedModel, _ error) {
 	records, err := s.config.Archive.ReadVersionRecords(study.GetId(), firstNumber)
 	var missing []*segment.MissingError
@@ -132,7 +132,15 @@ func (s *Store) listRecordedModels(study *fedfencev1.Study, firstNumber uint64, 
 		if record == nil {
 			// The record is lost only if each segment that may have it is.
 			index := slices.IndexFunc(missing, func(err *segment.MissingError) bool { return !s.isLostSegmentError(err) })
-			return nil, missing[max(index, 0)]
+			if index >= 0 {
+				return nil, missing[index]
+			}
+			version, err := FindVersionInRounds(s.config.Ledger, study, firstNumber+uint64(offset))
+			if version == nil {
+				return nil, cmp.Or(err, error(missing[0]))
+			}
+			models = append(models, s.locateModel(study, version))
+			continue
 		}
 		publish := record.GetCommand().GetPublish()
 		version := &fedfencev1.Version{
@@ -146,13 +154,38 @@ func (s *Store) listRecordedModels(study *fedfencev1.Study, firstNumber uint64, 
 	return models, nil
 }
 
+// FindVersionInRounds returns a version's round, model hash and time from the rows of the round that published it and of the next round.
+// It returns nil for a rollback, and for a version that is no round's parent.
+func FindVersionInRounds(ledger Ledger, study *fedfencev1.Study, number uint64) (*fedfencev1.Version, error) {
+	// The binary search ends with child as the first round whose ParentVersion is at least number, and publisher as its predecessor.
+	var publisher, child *fedfencev1.Round
+	for low, high := uint64(1), study.GetLastRound().GetNumber()+1; low < high; {
+		middle := (low + high) / 2
+		rounds, err := ledger.ListRounds(study.GetId(), middle, 1)
+		if err != nil || len(rounds) == 0 {
+			return nil, err
+		}
+		if rounds[0].GetParentVersion() < number {
+			publisher, low = rounds[0], middle+1
+		} else {
+			child, high = rounds[0], middle
+		}
+	}
+	if child.GetParentVersion() != number || publisher.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED || publisher.GetParentVersion()+1 != number {
+		return nil, nil
+	}
+	return &fedfencev1.Version{
+		StudyId: study.GetId(), Number: number, Round: publisher.GetNumber(), ModelHash: child.GetParentModelHash(), PublishTimeMs: publisher.GetEndTimeMs(),
+	}, nil
+}
+
 func (s *Store) isLostSegmentError(err error) bool {
 	missing, isMissing := errors.AsType[*segment.MissingError](err)
 	return isMissing && s.config.IsSegmentLost != nil && s.config.IsSegmentLost(missing.Reference)
 }
 
 // listKnownModels is listCommittedModels that uses the records of versions whose rows are in a lost segment.
-// It omits the versions whose records are lost too. Their hashes are unknown, so no repair can fetch them.
+// It omits the versions whose records and rounds are lost too. Their hashes are unknown, so no repair can fetch them.
 func (s *Store) listKnownModels(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
 	models, err := s.listCommittedModels(study, firstNumber, limit)
 	if !s.isLostSegmentError(err) {
