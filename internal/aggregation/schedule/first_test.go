@@ -41,6 +41,6 @@ func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
 				count++
 			}
 		}
-		require.InEpsilon(t, expectedFraction*3000, count, 0.15)
+		require.InEpsilon(t, expectedFraction*3000, count, 0.03)
 	}
 }

@@ -90,8 +90,10 @@ func TestFedAvgLearnsSyntheticBeats(t *testing.T) {
 func TestFedAvgLearnsRegression(t *testing.T) {
 	var text strings.Builder
 	text.WriteString("a,b,y\n")
-	for i := range 200 {
-		fmt.Fprintf(&text, "%d,%d,%d\n", i%13, i%7*100, 500+20*(i%13)-i%7*30)
+	labels := make([]int, 200)
+	for i := range labels {
+		labels[i] = 500 + 20*(i%13) - i%7*30
+		fmt.Fprintf(&text, "%d,%d,%d\n", i%13, i%7*100, labels[i])
 	}
 	path := writeFile(t, text.String())
 	model, spec := buildModel(t, Definition{Architecture: "linear", SampleData: path, Label: "y", LearningRate: 0.1})
@@ -100,6 +102,12 @@ func TestFedAvgLearnsRegression(t *testing.T) {
 	evaluator := spec.NewEvaluator(table)
 	// The initial model predicts the mean, so its error is the standard deviation. Both are rounded.
 	require.InEpsilon(t, spec.Label.Scale, evaluator.EvaluateParameters(model.Parameters).RMSE, 0.02)
+	meanSquaredError := 0.0
+	for _, label := range labels {
+		residual := float64(label) - float64(spec.Label.Mean)
+		meanSquaredError += residual * residual / float64(len(labels))
+	}
+	require.InEpsilon(t, math.Sqrt(meanSquaredError), evaluator.EvaluateParameters(model.Parameters).RMSE, 1e-4)
 	name, value := evaluator.EvaluateParameters(runFedAvg(t, spec, model.Parameters, table.SplitRecords(20), 40)).ComputeSummary()
 	require.Equal(t, "RMSE", name)
 	require.Less(t, value, 0.1)
