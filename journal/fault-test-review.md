@@ -155,7 +155,7 @@ These are by the author of the fixes, a model.
 | The simulation's proofs, `60a3397` | It runs [with and without them](bugs/devices-without-proofs-leave-rounds-short.md). Its retry jitter now follows the seed, which hides [a rare short round](bugs/short-cohorts-in-random-workloads.md). |
 | `TestRelayedWriteWaitsForAKnownLeader`, `30b0841` | It calls `relayWrite` again. |
 | `TestTimeoutWithinARequestIsRetryable` | The server's timeout is 1 s again, and the test's handshakes have a separate one. The refusal must come after 1 to 30 s. Originally it could take 60 s. |
-| `runForReport` in `test/acceptance` | The exit status must agree with the report, and only time limits and the fractions of rounds and updates may be missed. The fault workload must include half of its updates, and included over 91% in 14 runs. `cohorts.json` has too few rounds for that check, and missed it in 2 of 20. |
+| `runForReport` in `test/acceptance` | The exit status must agree with the report, and only time limits and the fraction of rounds on time may be missed. [Every workload](bugs/weakened-cohort-tests.md) must include half of its updates. |
 
 ## Handshake timeouts, pooled connections and cores
 
@@ -177,3 +177,28 @@ Another model, which wrote none of them, confirmed those three verdicts, and rev
 | A write that precedes its enrollment, `eab25bc` | **Stricter** | The expected failure's original steps are now a passing test, for three kinds of write. The script shows what remains beyond 5,000 rejections. |
 | The progress rule of the promise check | **Stricter** | It exempted the study with rounds of 200 ms from all 19 lasting faults, and now from one. A further run with three replicas, at a load average of 50 to 100 on 32 cores, had no violation. Its longest gap was 13.3 s, beside the distant leader. |
 | Two pending connections, `0e5c3cb`; a revoked node as a partition, `93333de` | **As strict now; stricter** | The first test requires the reset of both older connections. The second also checks that a revoked aggregator admits nothing. |
+
+## From `03b5111` to `fc15209`
+
+A model that wrote none of these changes read the changes of existing tests, checkers and CI in that range, and spot-checked those since `1f132b5`.
+No file that `workloads/` had at `1f132b5` has changed, every step of CI remains, and no existing test has a new skip.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `-ignore-p99` in CI's rolling upgrade | **Less strict, and not restored** | Without the flag, 12 of 19 upgrades passed, at a low priority and load averages of up to 287 on 32 cores. All seven failures had short cohorts, so the flag changed no verdict. Six also missed a p99. No other invariant was violated. |
+| `TestFedAvgLearnsRegression` permitted 2%, not 0.01% | **Less strict; restored** | It now also computes the error from the rounded mean. |
+| `TestAlignedStudiesHaveFewerDevicesOnFirstStandby` permitted 15%, not one device | **Less strict; tightened** | It permits 3%. The largest error is 2.2%. |
+| `TestSustainedOverloadSendsDevicesToTheNextRound` is deleted | **Less strict; partly closed** | The limit of 2,000 retryable refusals has a test again. No test asserts that a server answers `overloaded`, or `cohort_full` beyond that limit. |
+| Margins cover 96% ± 2, not 95% ± 2 | **Changed with the product** | The lower limit is stricter, and the upper one less strict. Evaluations cover 97.1%. |
+| `cohorts.json` has a cohort of 120, not 60 | **Stricter in one check, and less strict in another** | Its included fraction is now checked. A round may now lack one device. |
+| The statistics test subtracts the noise, `e2a6f46` | **Stricter** | It permits half a margin, not three, and checks the deviation of the noise. |
+| `checkUntilCovered`, `527b208` | **As strict** | It repeats only for coverage. The first violation fails. |
+| An exception in `appointments/lead`, `d1df2fb`, and its revert `ad38694` | **As strict** | The rule is that of `03b5111`. |
+| `TestKnownBugShortCohortsAfterGracefulRestarts` searches 100 seeds, not 10 | **Checks no promise** | It is an expected failure. |
+
+[Short cohorts with other seeds](bugs/short-cohorts-in-random-workloads.md), [the label target](bugs/default-epsilon-exceeds-label-target.md) and
+[`overload.json` on one core](bugs/one-core-overload-violations.md) still fail their strict checks.
+
+Ten of the eleven adapted scripts of reported bugs keep their triggers and assertions. Without its aggregator, [that of the rollback](bugs/aggregator-rollback-evidence-refused.md)
+still loses the revocation, so it does not pass by detecting the copy. [The eleventh](bugs/go-delta-loses-small-variance.md) uses `Update.Parameters`, and still fails with `Update.Delta`.
+The control of [the amended clip norm](bugs/amend-ignores-clip-norm.md) is wrong, because it expects an earlier default.
