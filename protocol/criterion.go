@@ -12,10 +12,12 @@ var (
 	criterionPattern = regexp.MustCompile(`^\s*([^<>=]*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
 	quotedPattern    = regexp.MustCompile(`^(?:["“„]([^"“”„]*)["“”]|['‘]([^'‘’]*)['’]|«\p{Zs}*([^«»]*?)\p{Zs}*»)$`)
 	// valueListPattern matches a value that its author may have meant as several, or as a pattern.
-	valueListPattern = regexp.MustCompile(`(?i)[\s\p{Zs}](or|and|hoặc|hay|và)[\s\p{Zs}]|[,;|&*"“”„«»]|^[(\[{'‘]`)
+	valueListPattern = regexp.MustCompile(`(?i)[\s\p{Zs}](or|and|hoặc|hay|và)[\s\p{Zs}]|[,;|&*"“”„«»]|^[\p{Ps}\p{Pi}\p{Pf}'\x60]`)
 	datePattern      = regexp.MustCompile(`^([0-9]{4}([-/.][0-9]{1,2}){2}|([0-9]{1,2}[-/.]){2}[0-9]{4})$`)
-	// invisiblePattern matches a format character. A joiner is part of the spelling in other scripts, so it matches only next to ASCII.
-	invisiblePattern = regexp.MustCompile(`[^\P{Cf}\x{200c}\x{200d}]|[[:ascii:]]\p{Cf}|\p{Cf}[[:ascii:]]`)
+	// invisiblePattern matches a format character, a variation selector or a space that is not ASCII.
+	invisiblePattern = regexp.MustCompile(`[\p{Cf}\x{fe00}-\x{fe0f}]|[^\P{Zs} ]`)
+	// nonLatinPattern matches a letter of a script in which those can be part of the spelling, as in Khmer and Persian.
+	nonLatinPattern = regexp.MustCompile(`[^\PL\p{Latin}]`)
 	// commentPattern matches a comment that YAML has kept, because the space before it is not ASCII.
 	commentPattern = regexp.MustCompile(`[^\P{Zs} ]#`)
 )
@@ -28,9 +30,6 @@ func ParseCriterion(text string) (Criterion, error) {
 		return Criterion{}, fmt.Errorf("criterion is %.80q, expected a column, one of = != < <= > >=, and a value, such as \"age >= 40\"", text)
 	}
 	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: strings.TrimSpace(match[3])}
-	if invisiblePattern.MatchString(criterion.Value) {
-		return Criterion{}, fmt.Errorf("criterion %.80q has an invisible character: type its value again", text)
-	}
 	switch quoted := quotedPattern.FindStringSubmatch(criterion.Value); {
 	case quoted != nil:
 		criterion.Value = quoted[1] + quoted[2] + quoted[3]
@@ -38,6 +37,8 @@ func ParseCriterion(text string) (Criterion, error) {
 		return Criterion{}, fmt.Errorf("criterion %.80q seems to include a comment: type a plain space before #, or put the value in quotes", text)
 	case valueListPattern.MatchString(criterion.Value) && !criterion.IsOrdering():
 		return Criterion{}, fmt.Errorf("criterion %.80q seems to have several values, expected one: write a criterion for each value to exclude, or put a single value in quotes", text)
+	case invisiblePattern.MatchString(criterion.Value) && !nonLatinPattern.MatchString(criterion.Value):
+		return Criterion{}, fmt.Errorf("criterion %.80q has an invisible character: type its value again, or put it in quotes if the cells have that character", text)
 	case datePattern.MatchString(criterion.Value):
 		return Criterion{}, fmt.Errorf("criterion %.80q compares a date, whose format differs between files: use a numeric column such as the year, or put a code in quotes", text)
 	}

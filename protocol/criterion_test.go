@@ -41,15 +41,15 @@ func TestCriterionHasOneValue(t *testing.T) {
 
 func TestCriterionRefusesCharactersThatAnEditorAdded(t *testing.T) {
 	for text, expected := range map[string]string{
-		"pregnant != yes\u200b": `\u200b" has an invisible`, "pregnant != \"\u200eyes\"": "invisible", "pregnant != y\u00ades": "invisible",
-		"pregnant != yes\u00a0# comment": "comment", "pregnant != «yes": "several values", "sex != F\u00a0or M": "several values",
+		"pregnant != yes\u200b": `\u200b" has an invisible`, "smoker != every\u00a0day": "invisible", "pregnant != y\u00ades": "invisible",
+		"pregnant != yes\u00a0# comment": "comment", "pregnant != ‹yes›": "several values", "sex != F\u00a0or M": "several values",
 	} {
 		_, err := protocol.ParseCriterion(text)
 		require.ErrorContains(t, err, expected, text)
 	}
 	for value, expected := range map[string]string{
 		"«yes»": "yes", "«\u00a0yes\u00a0»": "yes", "„yes“": "yes", "\u00a0\"yes\"": "yes", "\u00a0yes": "yes", `"ward #2"`: "ward #2",
-		"می\u200cرود": "می\u200cرود",
+		"می\u200cرود": "می\u200cرود", "មាន\u200bផ្ទៃ": "មាន\u200bផ្ទៃ", "\"yes\u200b\"": "yes\u200b",
 	} {
 		criterion, err := protocol.ParseCriterion("pregnant != " + value)
 		require.NoError(t, err)
