@@ -221,3 +221,27 @@ func (f *fixture) runScrubCycle(ctx context.Context) (joinedErr error) {
 	}
 	return joinedErr
 }
+
+// retainingObjectStore makes replicas keep all history.
+type retainingObjectStore struct{ *objectstoretest.MemoryStore }
+
+func (retainingObjectStore) IsRetainedLocally(int64) bool { return true }
+
+// This is an expected failure: it passes while journal/bugs/lost-model-and-bucket-outage-stop-recovery.md is open.
+func TestKnownBugLostModelStopsTheRepairWhileTheObjectStoreFails(t *testing.T) {
+	source := newStudyFixture(t)
+	for index := range repairPageSize {
+		source.publishModel([]byte{byte(index)})
+	}
+	require.NoError(t, source.fs.Remove(source.getModelPath(1)))
+	f, objects := newFixture(t, source.ledger), &objectstoretest.MemoryStore{IsUnreachable: true}
+	f.peers, f.config.Objects = []Peer{source.fetchModel}, retainingObjectStore{objects}
+	f.config.IsLossAccepted = func(_ uint32, version uint64) bool { return version == 1 }
+	require.ErrorIs(t, f.RepairNewVersions(t.Context()), objectstore.ErrUnreachable)
+	_, err := f.ReadLocal(studyID, repairPageSize)
+	require.ErrorIs(t, err, ErrMissing, "if the later models are now copied, update lost-model-and-bucket-outage-stop-recovery.md")
+
+	objects.IsUnreachable = false
+	require.NoError(t, f.RepairNewVersions(t.Context()))
+	f.requireLocalModel(repairPageSize, []byte{repairPageSize - 1})
+}
