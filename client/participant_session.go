@@ -123,6 +123,10 @@ func (s *participantSession[F]) openSession() {
 	}
 	s.session = s.Device.NewSession(config)
 	s.session.comesAtOnce = s.mode != untilCanceled
+	// With one study, the loop could return ErrNoMandate before a background read has reported ErrPairingMismatch.
+	if s.AllStudies {
+		s.session.startBackgroundRead = s.startBackgroundRead
+	}
 }
 
 func (s *participantSession[F]) runLoop() error {
@@ -246,7 +250,22 @@ func (s *participantSession[F]) ListMemberships() []Membership {
 	return s.memberships
 }
 
-func (s *participantSession[F]) ReadMandates(ctx context.Context, options ...CallOption) (err error) {
+func (s *participantSession[F]) ReadMandates(ctx context.Context, options ...CallOption) error {
+	err := s.syncMandates(ctx, options...)
+	// The loop repeats this, and then handles its error.
+	_, _ = s.adoptMandates(s.Patient.GetState())
+	return err
+}
+
+// startBackgroundRead leaves adoptMandates to the loop, which the end of the task wakes.
+func (s *participantSession[F]) startBackgroundRead(recordResult func(error)) {
+	s.startTask(func() {
+		recordResult(s.syncMandates(s.ctx, MaxAttempts(mandateReadAttemptCount)))
+		s.isUnsaved.Store(true)
+	})
+}
+
+func (s *participantSession[F]) syncMandates(ctx context.Context, options ...CallOption) (err error) {
 	s.isUnsaved.Store(true)
 	if s.Patient.linked != nil {
 		_, err = s.Patient.linked.SyncMandates(ctx, options...)
@@ -262,8 +281,6 @@ func (s *participantSession[F]) ReadMandates(ctx context.Context, options ...Cal
 			state.ExhaustedPositions = nil
 		}
 	})
-	// The loop repeats this, and then handles its error.
-	_, _ = s.adoptMandates(s.Patient.GetState())
 	return err
 }
 

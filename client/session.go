@@ -78,10 +78,16 @@ type Session struct {
 	window time.Duration
 	// comesAtOnce is set if the device does not choose when it starts, so that a passed appointment is due instead of missed.
 	comesAtOnce bool
+	// startBackgroundRead, if set, replaces ReadMandates for periodic reads and retries, so that they delay no check-in.
+	startBackgroundRead func(recordResult func(error))
 
 	// mutex also guards config.Schedule.
 	mutex    sync.Mutex
 	isClosed bool
+	// periodicReadTime is the last MandateReadTime that a read of this session has set.
+	periodicReadTime  time.Time
+	readCount         int
+	hasBackgroundRead bool
 }
 
 // NewSession starts a session. Close the Schedule's previous one first.
@@ -216,32 +222,54 @@ func (s *Session) SetAppointment(study uint32, appointment protocol.Appointment,
 }
 
 func (s *Session) readDueMandates(ctx context.Context) {
-	var retryTime time.Time
+	var readNumber int
+	var isBackground bool
 	interval := cmp.Or(s.config.LinkingReadInterval, defaultLinkingReadInterval)
 	s.updateSchedule(func(state *scheduleState) {
 		now, bound := time.Now(), interval
 		if now.Before(state.MandateReadTime) {
 			return
 		}
+		// The stored mandates may be outdated at a session's first read, at a requested one, and at one that is long overdue.
+		isBackground = s.startBackgroundRead != nil && state.MandateReadTime.Equal(s.periodicReadTime) && now.Sub(s.periodicReadTime) < defaultLinkingReadInterval
+		if isBackground && s.hasBackgroundRead {
+			s.schedulePeriodicRead(state, now.Add(max(interval, minRetryDelay)))
+			return
+		}
 		if now.After(state.LinkingEndTime) {
 			bound = growTimeout(interval, state.ReadFailureCount)
 		}
-		retryTime = now.Add(minRetryDelay + rand.N(bound))
-		state.MandateReadTime = retryTime
+		s.schedulePeriodicRead(state, now.Add(minRetryDelay+rand.N(bound)))
 		state.ReadFailureCount++
+		s.readCount++
+		readNumber, s.hasBackgroundRead = s.readCount, s.hasBackgroundRead || isBackground
 	})
-	if retryTime.IsZero() || s.config.Handler.ReadMandates(ctx, MaxAttempts(mandateReadAttemptCount)) != nil {
+	if readNumber == 0 {
 		return
 	}
-	s.updateSchedule(func(state *scheduleState) {
-		if time.Until(state.LinkingEndTime) <= 0 {
-			interval = MandateReadInterval
-		}
-		// Any other time was requested during the read.
-		if state.ReadFailureCount = 0; state.MandateReadTime.Equal(retryTime) {
-			state.MandateReadTime = time.Now().Add(interval)
-		}
-	})
+	recordResult := func(err error) {
+		s.updateSchedule(func(state *scheduleState) {
+			if s.hasBackgroundRead = s.hasBackgroundRead && !isBackground; err != nil {
+				return
+			}
+			if time.Until(state.LinkingEndTime) <= 0 {
+				interval = MandateReadInterval
+			}
+			// Otherwise another read was requested or started during this one.
+			if state.ReadFailureCount = 0; readNumber == s.readCount && state.MandateReadTime.Equal(s.periodicReadTime) {
+				s.schedulePeriodicRead(state, time.Now().Add(interval))
+			}
+		})
+	}
+	if isBackground {
+		s.startBackgroundRead(recordResult)
+	} else {
+		recordResult(s.config.Handler.ReadMandates(ctx, MaxAttempts(mandateReadAttemptCount)))
+	}
+}
+
+func (s *Session) schedulePeriodicRead(state *scheduleState, readTime time.Time) {
+	state.MandateReadTime, s.periodicReadTime = readTime, readTime
 }
 
 // endTurn lets the study of a selection become due again.

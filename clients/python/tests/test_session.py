@@ -17,6 +17,7 @@ from fedfence import BudgetExhaustedError, LinkedPatient, NoMandateError, Partic
 from fedfence.codes import format_pairing_code
 from fedfence.connection import Connection
 from fedfence.keys import compute_fingerprint
+from fedfence.transport import start_thread
 
 MANDATES_PATH = "/fedfence.v1.DeviceService/ListDeviceMandates"
 
@@ -188,3 +189,46 @@ def test_upload_does_not_offer_the_unused_token_of_its_check_in(study, patient, 
     turns = [offered_tokens[index - 1 : index + 2] for index, token in enumerate(offered_tokens) if token == "trained"]
     assert any(check_in_token for check_in_token, *_ in turns[:3])
     assert [upload_token for *_, upload_token in turns[:3]] == [b""] * 3
+
+
+@pytest.mark.parametrize("is_periodic", [True, False])
+def test_group_checks_in_during_a_periodic_read_only(
+    cluster, patient, study, device_file, request_log, monkeypatch, is_periodic
+):
+    monkeypatch.setattr("fedfence.schedule.LINKING_READ_SECONDS", 0.1 if is_periodic else 3600)
+    grant_consent(patient, study, device_file)
+    linked, blocked_reads = LinkedPatient(cluster.build_client(), device_file), []
+    sync_mandates, unblock_event, stop_event = linked.sync_mandates, threading.Event(), threading.Event()
+
+    def block_read(**limits):
+        blocked_reads.append(limits)
+        unblock_event.wait()
+        return sync_mandates(**limits)
+
+    def wait_for_upload():
+        request_log.clear()
+        wait_until(lambda: any(request.upload for request in request_log))
+
+    group = ParticipantGroup(linked, lambda mandate: build_participant(linked, mandate.grant.study_id))
+    result = start_thread(lambda: group.run_rounds(stop_event=stop_event))
+    try:
+        wait_for_upload()
+        linked.sync_mandates = block_read
+        if not is_periodic:
+            grant_consent(patient, cluster.create_study({"weights": [0.0]}), device_file)
+        wait_until(lambda: blocked_reads)
+        if is_periodic:
+            wait_for_upload()
+            wait_for_upload()
+        else:
+            request_log.clear()
+            time.sleep(3)
+            assert not request_log
+        assert len(blocked_reads) == 1
+        unblock_event.set()
+        wait_for_upload()
+        wait_until(lambda: len(blocked_reads) > 2 or not is_periodic)
+    finally:
+        stop_event.set()
+        unblock_event.set()
+        result.result(TIMEOUT_SECONDS)

@@ -103,6 +103,9 @@ class SessionLoop:
         self._turns: dict[Future[Contribution], _Turn] = {}
         self._revocation: Future[Any] | None = None
         self._revocation_time = -math.inf
+        self._background_read: Future[None] | None = None
+        # The last mandate_read_time that a read of this session has set.
+        self._periodic_read_time = -math.inf
 
         # The monotonic clock stops while a device sleeps, so the saved times are better than those in memory.
         saved, self._key = self._patient.schedule_file.read_entries(), f"schedule/{served.study_id}"
@@ -171,6 +174,9 @@ class SessionLoop:
             with suppress(_StopError):
                 while self._outcome is None and self._run_step(end_time, ends_when_idle):
                     self._check_stop()
+            if self._background_read:
+                # It ends at `end_time` or after the stop event, and stays due for the next session.
+                wait([self._background_read])
         except NoMandateError:
             # The program may exit after this error, whose cause may be a revocation that is not yet sent.
             self._wait_for_revocation(end_time)
@@ -202,8 +208,7 @@ class SessionLoop:
             turn = self._turns.pop(future)
             self._handle_errors(turn.mandate, partial(self._finish_turn, turn, future.result))
             return True
-        if self._schedule.mandate_read_time <= time.monotonic() < end_time:
-            self._read_mandates(end_time)
+        self._read_due_mandates(end_time)
         self._adopt_mandates()
         check_in_time, now = session.get_next_time(), time.monotonic()
         if now >= end_time:
@@ -212,8 +217,9 @@ class SessionLoop:
             session.send_check_in(end_time, self._check_stop)
             return True
         session.close_unneeded_connection()
-        next_time = min(check_in_time, self._schedule.mandate_read_time, end_time)
-        tasks: list[Future[Any]] = [*self._turns, *filter(None, [self._revocation])]
+        read_time = math.inf if self._background_read else self._schedule.mandate_read_time
+        next_time = min(check_in_time, read_time, end_time)
+        tasks: list[Future[Any]] = [*self._turns, *filter(None, [self._revocation, self._background_read])]
         if tasks:
             wait(tasks, min(POLL_SECONDS, next_time - now), FIRST_COMPLETED)
         elif ends_when_idle and end_time in (next_time, math.inf):
@@ -244,10 +250,38 @@ class SessionLoop:
         elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
             self._revocation = start_thread(self._patient.resend_revocations)
 
-    def _read_mandates(self, deadline: float) -> None:
+    def _read_due_mandates(self, deadline: float) -> None:
+        """A group's periodic reads and retries run on another thread, so that they delay no check-in.
+
+        The stored mandates may be outdated at a session's first read, at a requested one, and at a long overdue one.
+        """
+        read_time, sync_mandates = self._schedule.mandate_read_time, partial(self._sync_mandates, deadline)
+        is_periodic = read_time == self._periodic_read_time
+        if self._background_read and not is_periodic:
+            # Its list may precede the grant for which a read was requested.
+            wait([self._background_read])
+            self._background_read = None
+        if read := self._background_read:
+            if not read.done():
+                return
+            self._background_read = None
+            self._finish_read(read.result, deadline)
+        elif not read_time <= time.monotonic() < deadline:
+            return
+        elif self._is_group and is_periodic and time.monotonic() < read_time + LINKING_READ_SECONDS:
+            self._background_read = start_thread(sync_mandates)
+            return
+        else:
+            self._finish_read(sync_mandates, deadline)
+        self._periodic_read_time = self._schedule.mandate_read_time
+
+    def _sync_mandates(self, deadline: float) -> None:
+        if isinstance(self._patient, LinkedPatient):
+            self._patient.sync_mandates(**build_read_limits(deadline, self._check_stop))
+
+    def _finish_read(self, get_result: Callable[[], None], deadline: float) -> None:
         try:
-            if isinstance(self._patient, LinkedPatient):
-                self._patient.sync_mandates(**build_read_limits(deadline, self._check_stop))
+            get_result()
         except NoMandateError:
             # _adopt_mandates reports an unlinked patient, after any pending revocation.
             pass
