@@ -1,6 +1,7 @@
 """Participants whose device file changes while they run."""
 
 import threading
+import time
 
 import pytest
 from conftest import TIMEOUT_SECONDS
@@ -9,7 +10,7 @@ from test_patient import expect_lost_message, list_states
 from test_revocations import linked  # noqa: F401
 
 from fedfence import NoMandateError, Participant, ParticipantGroup, UnavailableError, prepare_device_file
-from fedfence.contributor import start_thread
+from fedfence.contributor import POLL_SECONDS, start_thread
 from fedfence.session_loop import SessionLoop
 
 
@@ -48,11 +49,10 @@ def test_new_pairing_with_the_same_patient_keeps_the_mandates(device):
 
 def test_unlinked_device_retries_its_pending_revocation_and_stops(patient, device, monkeypatch):
     link_other_patient(device)
-    with (
-        pytest.raises(NoMandateError, match="no longer linked"),
-        expect_lost_message(device.client, is_delivered=False),
-    ):
-        device.revoke_mandates()
+    with expect_lost_message(device.client, is_delivered=False):
+        (revocation := start_thread(device.revoke_mandates)).result()
+    with pytest.raises(NoMandateError, match=r"lost.*no longer linked"):
+        revocation.result()
 
     def fail_first_attempt():
         monkeypatch.undo()
@@ -82,31 +82,42 @@ def test_revocation_succeeds_without_the_device_file(device):
 
 
 @pytest.mark.parametrize("is_file_deleted", [True, False])
-def test_revoked_participant_retries_only_if_it_is_unlinked(study, patient, device, monkeypatch, is_file_deleted):
+@pytest.mark.parametrize("method_name", ["run_rounds", "run_round", "run_session"])
+def test_revoked_participant_retries_only_if_it_is_unlinked(
+    study, patient, device, monkeypatch, is_file_deleted, method_name
+):
     participant = Participant(device, study, pytest.fail, pytest.fail)
     with expect_lost_message(device.client, is_delivered=False):
         device.revoke_mandates()
-    wait_event, stop_event = threading.Event(), threading.Event()
+    wait_event, stop_event, stored_event = threading.Event(), threading.Event(), threading.Event()
+    options = {"stop_event": stop_event} if method_name == "run_rounds" else {"timeout_seconds": TIMEOUT_SECONDS}
     wait_for_revocation = SessionLoop._wait_for_revocation
 
     def report_wait(loop, end_time):
         wait_event.set()
         wait_for_revocation(loop, end_time)
 
+    def resend_with_slow_storage():
+        type(device).resend_revocations(device)
+        time.sleep(3 * POLL_SECONDS)
+        stored_event.set()
+
     def fail_first_attempt():
         assert wait_event.wait(TIMEOUT_SECONDS)
+        monkeypatch.undo()
         if is_file_deleted:
             delete_device_file(device)
-        monkeypatch.undo()
+            monkeypatch.setattr(device, "resend_revocations", resend_with_slow_storage)
         raise UnavailableError("offline")
 
     monkeypatch.setattr(SessionLoop, "_wait_for_revocation", report_wait)
     monkeypatch.setattr(device, "resend_revocations", fail_first_attempt)
     try:
         with pytest.raises(NoMandateError):
-            start_thread(lambda: participant.run_rounds(stop_event=stop_event)).result(TIMEOUT_SECONDS)
+            start_thread(lambda: getattr(participant, method_name)(**options)).result(TIMEOUT_SECONDS)
     finally:
         stop_event.set()
+    assert stored_event.is_set() == is_file_deleted
     if not is_file_deleted:
         assert device.has_pending_revocations()
         ParticipantGroup(device, []).run_session()

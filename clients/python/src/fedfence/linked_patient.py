@@ -72,6 +72,10 @@ def _check_unlinking(path: Path, patient_id: bytes) -> None:
     directory.report_damage(damaged_nonces)
 
 
+class _UnlinkedUnavailableError(NoMandateError, UnavailableError):
+    """The revocation of the device's previous patient is still pending."""
+
+
 class LinkedPatient(Revoker):
     """The mandates that name a linked device. It cannot grant or audit. It is safe for concurrent use."""
 
@@ -134,23 +138,27 @@ class LinkedPatient(Revoker):
         Each mandate ends for all of its devices, and only the patient can grant it again.
         After an UnavailableError, some mandates may be in force until a later call or session finishes the work.
         After a NoMandateError, the call has affected no mandate of the patient that the device file now names.
+        An error can be of both classes.
         """
         # The revocation discards stored mandates, and must not wait for the record of their columns.
         state = self.store.load_state(skips_errors=True)
         try:
             receipts = self._revoke_study(study)
-        except FedfenceError:
-            self._check_revoking_patient()
+        except FedfenceError as error:
+            if pairing_error := self._find_relinking_error():
+                error_type = _UnlinkedUnavailableError if isinstance(error, UnavailableError) else NoMandateError
+                raise error_type(f"{error}; {pairing_error}") from error
             raise
         finally:
             self._record_mandate_columns(state)
-        self._check_revoking_patient()
+        if pairing_error := self._find_relinking_error():
+            raise pairing_error
         return receipts
 
-    def _check_revoking_patient(self) -> None:
+    def _find_relinking_error(self) -> NoMandateError | None:
         # A deleted device file names no other patient.
-        if (error := self.find_pairing_error()) and self.path.exists():
-            raise error
+        error = self.find_pairing_error()
+        return error if error and self.path.exists() else None
 
     def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():

@@ -131,14 +131,7 @@ class SessionLoop:
 
     def run_rounds(self) -> None:
         self._request_mandates()
-        try:
-            self._run_until(math.inf)
-        except NoMandateError:
-            # The device may have been unlinked during _wait_for_revocation.
-            with suppress(NoMandateError), report_unreadable_mandates():
-                while self._awaits_final_revocations() and not self._stop_event.wait(POLL_SECONDS):
-                    self._resend_revocations()
-            raise
+        self._run_until(math.inf)
 
     def run_round(self, deadline: float) -> Outcome:
         self._is_single_round = True
@@ -180,6 +173,8 @@ class SessionLoop:
         except NoMandateError:
             # The program may exit after this error, whose cause may be a revocation that is not yet sent.
             self._wait_for_revocation(end_time)
+            if end_time < math.inf or not ends_when_idle:
+                self._retry_final_revocations(end_time)
             raise
         finally:
             self._is_closed = True
@@ -193,6 +188,16 @@ class SessionLoop:
         while self._revocation and time.monotonic() < end_time and not self._stop_event.is_set():
             if wait([self._revocation], min(POLL_SECONDS, end_time - time.monotonic())).done:
                 break
+
+    def _retry_final_revocations(self, end_time: float) -> None:
+        """The device may have been unlinked during _wait_for_revocation."""
+        with suppress(NoMandateError), report_unreadable_mandates():
+            while time.monotonic() < end_time and self._awaits_final_revocations():
+                self._resend_revocations()
+                if self._stop_event.wait(min(POLL_SECONDS, end_time - time.monotonic())):
+                    break
+        # The thread stores the ledger's answer last. Without that, a later session could end a new mandate.
+        self._wait_for_revocation(end_time)
 
     def _run_step(self, end_time: float, ends_when_idle: bool) -> bool:
         """Do the most urgent work, or wait. Return whether the session continues."""
