@@ -60,6 +60,18 @@ func TestForeignOutputIsRefusedAndUnchanged(t *testing.T) {
 	}
 }
 
+func TestRenewalKeepsPatientIDsUnderARespelledHeader(t *testing.T) {
+	output, err := completeText(t, "mrn\n01\n02\n", "")
+	require.NoError(t, err)
+	for _, prefix := range []string{"FEDFENCE_", "Fedfence "} {
+		renewed, err := completeText(t, strings.ReplaceAll(output, "fedfence_", prefix), "")
+		require.NoError(t, err)
+		require.Equal(t, output, renewed)
+	}
+	_, err = ReadList(writeFile(t, "mrn,FEDFENCE_PATIENT_ID,Fedfence Patient Id\n01,,\n"), "mrn")
+	require.ErrorContains(t, err, `more than one column is named "fedfence_patient_id"`)
+}
+
 func TestFormulaStaysTextAndPhoneNumberStaysIntact(t *testing.T) {
 	output, err := completeText(t, "mrn,=name,phone\n1,=HYPERLINK(A1),+84 (90) 123-4567\n", "")
 	require.NoError(t, err)

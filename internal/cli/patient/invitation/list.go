@@ -53,9 +53,13 @@ func ReadList(path, keyColumn string) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
+	names, err := restoreAddedNames(table)
+	if err != nil {
+		return nil, err
+	}
 	list := new(List)
 	var copiedIndexes []int
-	for index, name := range table.Names {
+	for index, name := range names {
 		if !slices.Contains(addedColumns, name) {
 			list.header, copiedIndexes = append(list.header, escapeCell(name)), append(copiedIndexes, index)
 		}
@@ -63,7 +67,7 @@ func ReadList(path, keyColumn string) (*List, error) {
 	if list.keyIndex = slices.Index(copiedIndexes, keyIndexes[0]); list.keyIndex < 0 {
 		return nil, fmt.Errorf("column %q is one that this command writes, expected your own identifier of each patient", keyColumn)
 	}
-	identifiers, patientIndex := make(identifierSet), slices.Index(table.Names, patientIDColumn)
+	identifiers, patientIndex := make(identifierSet), slices.Index(names, patientIDColumn)
 	lineByPatient := make(map[protocol.PatientID]int)
 	var ids []identifier
 	err = table.ForEachRow(func(source csvfile.Row) error {
@@ -90,6 +94,20 @@ func ReadList(path, keyColumn string) (*List, error) {
 		err = checkLabelRows(ids, keyColumn)
 	}
 	return list, err
+}
+
+// restoreAddedNames returns table.Names with the original spelling of each of addedColumns, such as for FEDFENCE_PATIENT_ID.
+func restoreAddedNames(table *csvfile.Table) ([]string, error) {
+	names := slices.Clone(table.Names)
+	for index, name := range table.Names {
+		if folded := csvfile.FoldName(name); slices.Contains(addedColumns, folded) && !slices.Contains(table.Names, folded) {
+			if _, err := table.FindColumns([]string{folded}); err != nil {
+				return nil, err
+			}
+			names[index] = folded
+		}
+	}
+	return names, nil
 }
 
 // hasMovedKeyName reports whether a row has the name keyColumn, and neither a number nor an email address.

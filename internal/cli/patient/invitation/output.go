@@ -51,7 +51,8 @@ func (l *List) CompleteOutput(path string, issue Issuer, advance func(rowCount i
 	}
 	pending, err := l.resumeOutput(file)
 	if err != nil {
-		return summary, fmt.Errorf("%s is not an unchanged output for this list, so name another file with --output: %w", path, err)
+		return summary, fmt.Errorf("%s is not an unchanged output for this list, so name another file with --output "+
+			"(if it has invitations, pass it as the input, with any new rows, so that patients keep their IDs): %w", path, err)
 	}
 	summary.EarlierCount = len(l.rows) - len(pending)
 	advance(summary.EarlierCount)
