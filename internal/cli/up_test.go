@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,4 +105,20 @@ func TestUpStartsWithAReplicaThatIsNoMember(t *testing.T) {
 	clustertest.RequireOutput(t, directory, "init", "add", "ledger", addresses[3])
 	_, interrupt := startUpCommand(t, clustertest.BuildBinary(t))
 	interrupt()
+}
+
+func TestUpReservesTheStoredPortalAddress(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv(command.ClusterVariable, directory)
+	addresses := clustertest.ReserveAddresses(t, 3)
+	clustertest.RequireOutput(t, directory, "init", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
+	ports := clustertest.NewPortPool(t)
+	portalAddress, err := ports.ReserveAddress()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "portal-address"), []byte(portalAddress), 0o600))
+	_, interrupt := startUpCommand(t, clustertest.BuildBinary(t))
+	defer interrupt()
+	ports.ReleaseAddresses()
+	_, err = net.ListenPacket("udp", portalAddress)
+	require.ErrorIs(t, err, syscall.EADDRINUSE, "without a reservation, a node's metrics server can get the portal's address")
 }

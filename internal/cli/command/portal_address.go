@@ -39,6 +39,13 @@ func writeLocalPortalAddress(directory, address string) error {
 	return durable.WriteFile(filepath.Join(directory, portalAddressFileName), []byte(address+"\n"), 0o644)
 }
 
+// ShareLocalPortalAddress keeps ports from returning the portal's stored address. ListenForLocalPortal reports an invalid one.
+func ShareLocalPortalAddress(directory string, ports *freeport.Pool) {
+	if address, err := ReadLocalPortalAddress(directory); err == nil {
+		_ = ports.ShareAddress(address)
+	}
+}
+
 // ListenForLocalPortal binds the address in the cluster directory, which it first chooses if there is none.
 func ListenForLocalPortal(directory string, ports *freeport.Pool) (net.Listener, error) {
 	path := filepath.Join(directory, portalAddressFileName)

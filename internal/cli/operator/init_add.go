@@ -33,6 +33,7 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	directory := command.GetClusterDirectory(cmd)
 	var planned provision.Node
 	role, isGateway := pki.Role(arguments[0]), arguments[0] == gatewayRole
 	if isGateway {
@@ -46,12 +47,12 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 	default:
 		var ports freeport.Pool
 		defer ports.ReleaseAddresses()
-		if planned, err = provision.PlanNode(role, ports.ReserveAddress); err != nil {
+		command.ShareLocalPortalAddress(directory, &ports)
+		if planned, err = provision.PlanAddedNode(directory, description, role, ports.ReserveAddress); err != nil {
 			return err
 		}
 	}
 	planned.IsGateway = isGateway
-	directory := command.GetClusterDirectory(cmd)
 	unlock, err := provision.LockDirectory(cmd.Context(), directory)
 	if err != nil {
 		return err

@@ -50,20 +50,21 @@ func runUp(cmd *cobra.Command, options localcluster.Options, startTimeout time.D
 	fmt.Fprintf(cmd.OutOrStdout(), "Starting the cluster in %s.\n", options.Directory)
 	startCtx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
 	defer cancel()
+	var ports freeport.Pool
+	defer ports.ReleaseAddresses()
+	command.ShareLocalPortalAddress(options.Directory, &ports)
 	running, err := localcluster.StartNodes(startCtx, options)
 	if err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
-	err = serveLocalPortal(cmd, running)
+	err = serveLocalPortal(cmd, running, &ports)
 	fmt.Fprintln(cmd.OutOrStdout(), "Stopping the cluster. Its data is kept.")
 	return errors.Join(err, running.StopNodes())
 }
 
 // serveLocalPortal prints the cluster's addresses, and returns at an interrupt or when the cluster fails.
-func serveLocalPortal(cmd *cobra.Command, running *localcluster.Cluster) error {
-	var ports freeport.Pool
-	defer ports.ReleaseAddresses()
-	listener, err := command.ListenForLocalPortal(running.Directory, &ports)
+func serveLocalPortal(cmd *cobra.Command, running *localcluster.Cluster, ports *freeport.Pool) error {
+	listener, err := command.ListenForLocalPortal(running.Directory, ports)
 	if err != nil {
 		return err
 	}

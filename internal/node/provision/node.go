@@ -132,6 +132,36 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 	)
 }
 
+// loadExistingNodes returns the addresses of the cluster's nodes, and the settings of a node with role, or nil.
+func loadExistingNodes(directory string, cluster *protocol.Cluster, role pki.Role) (used []string, roleSettings *node.Settings, err error) {
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
+		used = append(used, server.Address)
+		settings, err := node.LoadSettings(GetNodePath(directory, server.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The directory was moved to the node's machine.
+		} else if err != nil {
+			return nil, nil, err
+		}
+		used = append(used, settings.PeerAddress)
+		if slices.Contains(cluster.Aggregators, server) == (role == pki.RoleAggregator) {
+			roleSettings = settings
+		}
+	}
+	return used, roleSettings, nil
+}
+
+// PlanAddedNode is PlanNode, but skips the addresses of the cluster's nodes, which are unbound while those are stopped.
+func PlanAddedNode(directory string, cluster *protocol.Cluster, role pki.Role, nextAddress func() (string, error)) (Node, error) {
+	used, _, _ := loadExistingNodes(directory, cluster, role) // AddNode reports the error.
+	return PlanNode(role, func() (string, error) {
+		for {
+			if address, err := nextAddress(); err != nil || !slices.Contains(used, address) {
+				return address, err
+			}
+		}
+	})
+}
+
 // AddNode adds a node with an empty data directory to a cluster directory, lists it
 // in the cluster file and returns its name. It needs the certificate authority and
 // the directory of one node of the same role. Running nodes are not contacted.
@@ -144,20 +174,9 @@ func AddNode(directory string, planned Node) (string, error) {
 	if planned.IsGateway && len(cluster.Gateways) >= protocol.MaxGatewayCount {
 		return "", fmt.Errorf("the cluster file already lists the maximum of %d gateways", protocol.MaxGatewayCount)
 	}
-	var used []string
-	var roleSettings *node.Settings
-	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
-		used = append(used, server.Address)
-		settings, err := node.LoadSettings(GetNodePath(directory, server.Name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // The directory was moved to the node's machine.
-		} else if err != nil {
-			return "", err
-		}
-		used = append(used, settings.PeerAddress)
-		if slices.Contains(cluster.Aggregators, server) == (planned.Role == pki.RoleAggregator) {
-			roleSettings = settings
-		}
+	used, roleSettings, err := loadExistingNodes(directory, cluster, planned.Role)
+	if err != nil {
+		return "", err
 	}
 	if err := validateAddresses([]Node{planned}, used); err != nil {
 		return "", err

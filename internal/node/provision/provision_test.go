@@ -191,3 +191,17 @@ func TestAggregatorDirectoryListsAnAddedLedger(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, append(edited.Ledgers, protocol.Server{Name: name, Address: "new.test:1"}), config.Cluster.Ledgers)
 }
+
+func TestAddedNodeGetsNoAddressOfAStoppedNode(t *testing.T) {
+	directory, port := createCluster(t), 0
+	cluster, err := protocol.LoadCluster(GetClusterPath(directory))
+	require.NoError(t, err)
+	planned, err := PlanAddedNode(directory, cluster, pki.RoleAggregator, func() (string, error) {
+		port++
+		return fmt.Sprint("host.test:", port), nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, Node{Role: pki.RoleAggregator, Address: "host.test:6", PeerAddress: "host.test:7"}, planned)
+	_, err = AddNode(directory, planned)
+	require.NoError(t, err)
+}

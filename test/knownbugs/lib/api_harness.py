@@ -4,10 +4,8 @@ import base64
 import http.client
 import json
 import os
-import random
 import shutil
 import signal
-import socket
 import ssl
 import struct
 import subprocess
@@ -15,6 +13,8 @@ import sys
 import tempfile
 import time
 import traceback
+
+from ports import reserve_ports
 
 FEDFENCE = os.environ.get("FEDFENCE", "fedfence")
 
@@ -43,19 +43,6 @@ def wait_until(condition, description, timeout_seconds=40):
     raise SetupError(f"timeout of {timeout_seconds} s while waiting for {description}")
 
 
-def find_base_port(port_count=24):
-    for _ in range(100):
-        base_port = random.randrange(10000, 30000)
-        try:
-            for port in range(base_port, base_port + port_count):
-                with socket.socket() as probe:
-                    probe.bind(("127.0.0.1", port))
-            return base_port
-        except OSError:
-            continue
-    raise SetupError(f"no range of {port_count} free ports")
-
-
 class Cluster:
     def __init__(self, ledger_count=3, aggregator_count=1):
         self.directory = tempfile.mkdtemp()
@@ -71,7 +58,7 @@ class Cluster:
             "--aggregators",
             max(self.aggregator_count, 1),
             "--base-port",
-            find_base_port(),
+            reserve_ports(24),
         )
         self.load_description()
 

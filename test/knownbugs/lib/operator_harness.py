@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -13,25 +12,16 @@ import traceback
 import urllib.error
 import urllib.request
 
+from ports import reserve_ports
+
 FEDFENCE = os.environ["FEDFENCE"]
 IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
 WORK_DIRECTORY = tempfile.mkdtemp()
-processes, reserved_ports = [], set()
+processes = []
 
 
 def reserve_address():
-    while True:
-        with socket.socket() as listener:
-            listener.bind(("127.0.0.1", 0))
-            port = listener.getsockname()[1] % 10000 + 20000  # Below the ephemeral range.
-        with socket.socket() as listener:
-            try:
-                listener.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        if port not in reserved_ports:
-            reserved_ports.add(port)
-            return f"127.0.0.1:{port}"
+    return f"127.0.0.1:{reserve_ports(1)}"
 
 
 def get_path(*names):

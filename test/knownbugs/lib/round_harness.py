@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -13,6 +12,8 @@ import tempfile
 import threading
 import time
 import traceback
+
+from ports import reserve_ports
 
 FEDFENCE = os.environ.get("FEDFENCE", "fedfence")
 IS_CONTROL = os.environ.get("CASE_CONTROL") == "1"
@@ -25,16 +26,6 @@ def wait_until(condition, timeout_seconds, description):
             return result
         time.sleep(0.2)
     raise TimeoutError(f"no {description} within {timeout_seconds} s")
-
-
-def find_free_base_port(port_count):
-    for _ in range(100):
-        base_port = random.randrange(20000, 30000)
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-            for port in range(base_port, base_port + port_count):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise OSError(f"no range of {port_count} free loopback ports")
 
 
 class RateLimiter:
@@ -100,7 +91,7 @@ class Cluster:
         self.directory, self.processes, self.node_arguments = directory, {}, {}
         self.cluster_directory = os.path.join(directory, "cluster")
         output = self.run_json(
-            "init", "--aggregators", aggregator_count, "--base-port", find_free_base_port(3 + 2 * aggregator_count)
+            "init", "--aggregators", aggregator_count, "--base-port", reserve_ports(3 + 2 * aggregator_count)
         )
         self.nodes = {node["name"]: node for node in output["nodes"]}
 
