@@ -67,3 +67,27 @@ func TestKnownBugPollingLeadAtLowAttendance(t *testing.T) {
 func TestKnownBugPollingLeadAmongLateDevices(t *testing.T) {
 	assert.Greater(t, measureLeadAmongLateDevices(t), 2.0, "the bound now holds: update polling-gains-turns-among-late-devices.md")
 }
+
+// measureLeadOverLowerQuartile returns the greatest lead of a polling device in 7 seeds, with the patients and the cohort of TestNoDeviceGetsMoreThanTwoTurnsAhead.
+func measureLeadOverLowerQuartile(durationMs, maxLagMs int64) (greatestLead int) {
+	s := scenario{patientCount: 70, cohortSize: 20, pollerCount: 30, roundCount: 21, durationMs: durationMs, availability: 1, maxLagMs: maxLagMs, maxOpenDelayMs: 30}
+	s.onOpen = func(e *exchange, _ int) {
+		var turnCounts []int
+		for _, d := range e.devices {
+			turnCounts = append(turnCounts, d.selectedCount)
+		}
+		honestCounts := slices.Sorted(slices.Values(turnCounts[s.pollerCount:]))
+		greatestLead = max(greatestLead, slices.Max(turnCounts[:s.pollerCount])-honestCounts[len(honestCounts)/4])
+	}
+	for seed := range uint64(7) {
+		runScenario(s, seed)
+	}
+	return greatestLead
+}
+
+// This is an expected failure: it passes while journal/bugs/polling-gains-turns-among-late-devices.md is open.
+func TestKnownBugLateDevicesFallBehindInShortRounds(t *testing.T) {
+	const maxLagMs = 700
+	assert.Greater(t, measureLeadOverLowerQuartile(1000, maxLagMs), 2, "the bound now holds: update polling-gains-turns-among-late-devices.md")
+	assert.LessOrEqual(t, measureLeadOverLowerQuartile(4000, maxLagMs), 2, "control with durationMs 4000")
+}
