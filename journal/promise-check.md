@@ -68,7 +68,7 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Audits show spending, amendments and coverage | `audit/spent`, `amendments`, `mandates` | Every audit. |
 | No grant, round or version before approval or during a suspension | `review/*`, `rounds/end`, `access/role` | Replay. Researchers try to review, and patients to read an unapproved study. |
 | Revocation by name reaches unknown certificates, and stops the owner's rounds | `credentials/*` | Reads at every replica after the acknowledgement. Replay. |
-| Replies name appointments; polling, regrants and short windows gain at most two turns; at most 101% of a cohort | `appointments/*` | No patient is over two turns ahead or owed over four. A restart of all aggregators excuses one more, and a partition between them three. [Rounds with most patients offline](bugs/polling-gains-turns-at-low-attendance.md#the-rule) excuse any lead. Every manifest. |
+| Replies name appointments; polling, regrants and short windows gain at most two turns; at most 101% of a cohort | `appointments/*` | No patient is over two turns ahead or owed over four. A restart of all aggregators excuses one more, and a partition between them three. Every manifest. |
 | `member safe-to-stop` | `operations/safe-to-stop` | It refuses a stop that leaves no majority. After those that it allows, P1 and P6 hold. |
 | Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
 | Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
