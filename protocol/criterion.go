@@ -12,7 +12,7 @@ var (
 	criterionPattern = regexp.MustCompile(`^\s*([^<>=]*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
 	quotedPattern    = regexp.MustCompile(`^(?:["“„]([^"“”„]*)["“”]|['‘]([^'‘’]*)['’]|«\p{Zs}*([^«»]*?)\p{Zs}*»)$`)
 	// valueListPattern matches a value that its author may have meant as several, or as a pattern.
-	valueListPattern = regexp.MustCompile(`(?i)[\s\p{Zs}](or|and|hoặc|hay|và)[\s\p{Zs}]|[,;|&*"“”„«»]|^[\p{Ps}\p{Pi}\p{Pf}'\x60]`)
+	valueListPattern = regexp.MustCompile(`(?i)[\s\p{Zs}](or|and|hoặc|hay|và)[\s\p{Zs}]|[,;|&*"“”]|^[\p{Ps}\p{Pi}\p{Pf}'\x60]`)
 	datePattern      = regexp.MustCompile(`^([0-9]{4}([-/.][0-9]{1,2}){2}|([0-9]{1,2}[-/.]){2}[0-9]{4})$`)
 	// invisiblePattern matches a format character, a variation selector or a space that is not ASCII.
 	invisiblePattern = regexp.MustCompile(`[\p{Cf}\x{fe00}-\x{fe0f}]|[^\P{Zs} ]`)

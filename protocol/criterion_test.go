@@ -48,7 +48,7 @@ func TestCriterionRefusesCharactersThatAnEditorAdded(t *testing.T) {
 		require.ErrorContains(t, err, expected, text)
 	}
 	for value, expected := range map[string]string{
-		"«yes»": "yes", "«\u00a0yes\u00a0»": "yes", "„yes“": "yes", "\u00a0\"yes\"": "yes", "\u00a0yes": "yes", `"ward #2"`: "ward #2",
+		"«yes»": "yes", "«\u00a0yes\u00a0»": "yes", "„yes“": "yes", "\u00a0\"yes\"": "yes", "\u00a0yes": "yes", `"ward #2"`: "ward #2", "Clinique «Nord»": "Clinique «Nord»",
 		"می\u200cرود": "می\u200cرود", "មាន\u200bផ្ទៃ": "មាន\u200bផ្ទៃ", "\"yes\u200b\"": "yes\u200b",
 	} {
 		criterion, err := protocol.ParseCriterion("pregnant != " + value)

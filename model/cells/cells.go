@@ -11,8 +11,9 @@ import (
 )
 
 var (
-	missingMarkers = []string{"", "?", "na", "n/a", "#n/a", "nan", "null"}
-	unknownPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—]|#[a-z/0]+[!?]|err:[0-9]{3})$`)
+	missingMarkers          = []string{"", "?", "na", "n/a", "#n/a", "nan", "null"}
+	unknownPattern          = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—])$`)
+	spreadsheetErrorPattern = regexp.MustCompile(`(?i)^(#[a-z/0]+[!?]|err:[0-9]{3})$`)
 	// answerPattern matches the words whose letter case, unlike that of the genotypes AA and Aa, has no meaning.
 	answerPattern = regexp.MustCompile(`(?i)^(yes|no|có|không)$`)
 	// wholeNumberPattern matches an integer without leading zeros, and any decimals that are zero.
@@ -29,10 +30,15 @@ func IsMissing(cell string) bool {
 	return slices.Contains(missingMarkers, strings.ToLower(strings.TrimSpace(cell)))
 }
 
-// IsUnknown reports whether cell is missing, or a word such as UNK. The word may be a category
+// IsSpreadsheetError reports whether cell is the result of a failed formula, such as #VALUE!.
+func IsSpreadsheetError(cell string) bool {
+	return spreadsheetErrorPattern.MatchString(strings.TrimSpace(cell))
+}
+
+// IsUnknown reports whether cell is missing, a spreadsheet error, or a word such as UNK. The word may be a category
 // of its own, but it is neither equal to another value nor different from it.
 func IsUnknown(cell string) bool {
-	return IsMissing(cell) || unknownPattern.MatchString(strings.TrimSpace(cell))
+	return IsMissing(cell) || IsSpreadsheetError(cell) || unknownPattern.MatchString(strings.TrimSpace(cell))
 }
 
 // NormalizeValue removes the differences that never distinguish two values: the Unicode form,

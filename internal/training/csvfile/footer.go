@@ -79,7 +79,7 @@ func isFooterLabel(label string, records iter.Seq[Row]) bool {
 	switch {
 	case label == "":
 		resemblesLabel = func(cell string) bool { return cell == "" }
-	case cells.IsUnknown(label):
+	case cells.IsUnknown(label) && !cells.IsSpreadsheetError(label):
 		return false
 	case !hasDigit(label):
 		resemblesLabel = func(cell string) bool { return !hasDigit(cell) }

@@ -21,6 +21,7 @@ func TestFooterWithSumsIsRefused(t *testing.T) {
 		datedRows + "Total 2027,24000,2":                              "line 5",
 		datedRows + "Total for 3 days,24000,2":                        "line 5",
 		datedRows + "Tổng tháng 1,24000,2":                            "line 5",
+		datedRows + "#VALUE!,24000,2":                                 "line 5",
 		datedRows + "Summe 2027,24000,2":                              "line 5",
 		datedRows + "Summe,24000,2\nMaximum,9000,1":                   "line 5",
 		datedRows + "Mittel,8000,0.7\nSumme,24000,2\nMaximum,9000,1":  "line 6",
