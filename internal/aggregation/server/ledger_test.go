@@ -120,3 +120,18 @@ func TestViewStaysFreshWhileHeartbeatsTakeOverHalfTheBound(t *testing.T) {
 		}
 	})
 }
+
+// This is an expected failure: it passes while journal/bugs/distant-leader-cancels-commits.md is open.
+func TestKnownBugHeartbeatCancelsCallsAtADistantLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 440 * time.Millisecond
+		link := newLedgerLink(nil, []protocol.Server{{Address: "a"}, {Address: "b"}})
+		link.replicas[0].rounds, link.replicas[1].rounds = delayedReplica{delay: 3 * roundTrip}, delayedReplica{delay: 2 * roundTrip}
+		_, callCtx, cancel := link.startCall(t.Context(), 0)
+		defer cancel()
+		_, _, err := link.sendHeartbeat(t.Context(), nil)
+		require.NoError(t, err)
+		synctest.Wait()
+		require.ErrorIs(t, callCtx.Err(), context.Canceled, "if the call now continues, update distant-leader-cancels-commits.md")
+	})
+}
