@@ -95,17 +95,18 @@ func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOption
 func startServerWithHandler(
 	tb testing.TB, handler Handler, stallTimeout time.Duration, setOptions func(_, _ string, socket syscall.RawConn) error,
 ) func(testing.TB) connection {
+	return startServerWithConfig(tb, Config{Handler: handler, StallTimeout: stallTimeout}, setOptions)
+}
+
+// startServerWithConfig sets the TLS, HandshakeTimeout and Metrics of config.
+func startServerWithConfig(tb testing.TB, config Config, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
 	nodes := nodetest.NewCluster(tb, 1, 1)
 	listener, err := (&net.ListenConfig{Control: setOptions}).Listen(tb.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
 	address, ctx := listener.Addr().String(), tb.Context()
 	var server errgroup.Group
-	server.Go(func() error {
-		return ServeListener(ctx, listener.(*net.TCPListener), Config{
-			Handler: handler, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, HandshakeTimeout: time.Hour,
-			Metrics: NewMetrics(prometheus.NewRegistry()),
-		})
-	})
+	config.TLS, config.HandshakeTimeout, config.Metrics = nodes.Aggregators[0].NewServerTLSConfig(), time.Hour, NewMetrics(prometheus.NewRegistry())
+	server.Go(func() error { return ServeListener(ctx, listener.(*net.TCPListener), config) })
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
 	roots, err := nodes.Description.NewCertPool()
 	require.NoError(tb, err)
