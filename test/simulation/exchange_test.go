@@ -77,6 +77,8 @@ type exchange struct {
 	brokenStudy uint32
 	// blockedCalls has the callers and targets between which a firewall drops calls. Unlike a blocked link, it passes replies to the opposite calls.
 	blockedCalls map[[2]string]bool
+	// linkDelays has, by sender and receiver, an additional delay for each request and reply of an aggregator's calls.
+	linkDelays map[[2]string]time.Duration
 	// getSumFailureDelay, unless nil, returns the time after which a call of p for a nonempty sum fails, or 0 if it succeeds.
 	getSumFailureDelay func(p *process, call coordinator.CollectCall) time.Duration
 }

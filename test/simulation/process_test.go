@@ -148,13 +148,21 @@ func (p *process) suspendTask(ctx context.Context, duration time.Duration) bool 
 	return ctx.Err() == nil
 }
 
+func (e *exchange) transmitWithLinkDelay(from, to string, deliver func()) {
+	if delay := e.linkDelays[[2]string{from, to}]; delay > 0 {
+		e.ScheduleAction(delay, func() { e.TransmitMessage(from, to, deliver) })
+	} else {
+		e.TransmitMessage(from, to, deliver)
+	}
+}
+
 // sendRequest delivers a request to a node, and its reply back. Either may be lost or duplicated.
 func sendRequest[T any](p *process, to string, handle func(reply func(T)), receive func(T)) {
 	if p.blockedCalls[[2]string{p.name, to}] {
 		return
 	}
-	p.TransmitMessage(p.name, to, func() {
-		handle(func(response T) { p.TransmitMessage(to, p.name, func() { receive(response) }) })
+	p.transmitWithLinkDelay(p.name, to, func() {
+		handle(func(response T) { p.transmitWithLinkDelay(to, p.name, func() { receive(response) }) })
 	})
 }
 
