@@ -188,7 +188,7 @@ No file that `workloads/` had at `1f132b5` has changed, every step of CI remains
 | `-ignore-p99` in CI's rolling upgrade | **Less strict, and not restored** | Without the flag, 12 of 19 upgrades passed, at a low priority and load averages of up to 287 on 32 cores. All seven failures had short cohorts, so the flag changed no verdict. Six also missed a p99. No other invariant was violated. |
 | `TestFedAvgLearnsRegression` permitted 2%, not 0.01% | **Less strict; restored** | It now also computes the error from the rounded mean. |
 | `TestAlignedStudiesHaveFewerDevicesOnFirstStandby` permitted 15%, not one device | **Less strict; tightened** | It permits 3%. The largest error is 2.2%. |
-| `TestSustainedOverloadSendsDevicesToTheNextRound` is deleted | **Less strict; partly closed** | The limit of 2,000 retryable refusals has a test again. No test asserts that a server answers `overloaded`, or `cohort_full` beyond that limit. |
+| `TestSustainedOverloadSendsDevicesToTheNextRound` is deleted | **Less strict; restored** | `TestSustainedOverloadRefusesCheckInsWithOverloadedAndThenCohortFull` requires 2,000 `overloaded` refusals from a listening server, then `cohort_full`, and `overloaded` again after a refill. It failed for each of six mutations. It omits the retry time of `cohort_full`, which that refusal no longer has. |
 | Margins cover 96% ± 2, not 95% ± 2 | **Changed with the product** | The lower limit is stricter, and the upper one less strict. Evaluations cover 97.1%. |
 | `cohorts.json` has a cohort of 120, not 60 | **Stricter in one check, and less strict in another** | Its included fraction is now checked. A round may now lack one device. |
 | The statistics test subtracts the noise, `e2a6f46` | **Stricter** | It permits half a margin, not three, and checks the deviation of the noise. |
