@@ -12,18 +12,17 @@
 
 ## The tests on real processes
 
-Two tests triggered this bug by chance, because their harnesses made the devices late. Their timing changed. Their limits, the rule and the scheduler did not.
-Enough load can still trigger the bug in both. `promisecheck local` keeps the earlier workload.
+Enough load can trigger this bug in two tests. A model that wrote neither change reviewed one for each. No limit or rule changed.
 
-- **`TestNoDeviceGetsMoreThanTwoTurnsAhead`** had rounds of 1 s, whose appointments span 230 ms, and its polls made up to 300 handshakes per second.
-  Its rounds, poll interval and claimed window are now four times as long, so it takes about 60 s more. A mean `fsync` delay of up to 100 ms alone did not fail it, in 3 runs.
-- **`TestCheckAcceptsRealTraceAndDetectsAlterations`** had no always-on device that kept appointments, and its polls waited for 16 concurrent calls.
-  Each patient of the contended study now also checks in at each appointment. That study has at least 9 rounds of 4 s instead of about 8 of 2 s, at the same poll rate.
-  The recording takes 25 s more. Keeping appointments in rounds of 2 s did not suffice: a lead reached 1.98. Halving the poll rate detected the first mutation below in only 2 of 4 runs.
+- **`TestNoDeviceGetsMoreThanTwoTurnsAhead` was replaced.** It assumed that honest devices keep their appointments, but in 20 failed runs, 10% to 57% of their check-ins missed the window of 250 ms.
+  In 17 of those, no device was over two turns above the mean, so the test was wrong. The other 3 showed this bug.
+  Its rounds, poll interval and claimed window are now four times as long. It takes about 60 s more, and no longer covers rounds of 1 s.
+- **`TestCheckAcceptsRealTraceAndDetectsAlterations` is unchanged, and still fails in rare loaded runs.** `e1eda9b6` made its devices keep appointments, in rounds of 4 s instead of 2 s.
+  That was reverted: the test was right, the change only avoided the bug, and the mean of each run's greatest lead rose from 0.79 to 1.09.
 
 Each cell counts the failed runs. Pauses stop each process independently for a third of the time, with a mean of 100 ms, and also of 250 ms in the acceptance test.
 
-| Condition | Acceptance test, before | After | Promise check, before | After |
+| Condition | Acceptance test, before | After | Promise check | With the reverted change |
 | --- | --- | --- | --- | --- |
 | Four acceptance tests on one core, or three recordings on two | 14 of 30 | 0 of 6 | 0 of 14 | 0 of 8 |
 | Pauses | 5 of 10 | 0 of 20 | 0 of 17 | 0 of 11 |
@@ -33,6 +32,3 @@ Each cell counts the failed runs. Pauses stop each process independently for a t
 | Mutation: a grant erases the booking | 3 of 3 | 3 of 3 | Not run | Not run |
 | Mutation: count no turn for a tenth of the patients | 2 of 3 | 3 of 3 | Not run | Not run |
 | Mutation: admission ignores the lead, but booking does not | 0 of 3 | 0 of 3 | 0 of 2 | Not run |
-
-The promise check's failure is too rare for these samples, so an instrumented scheduler logged its precursor: the selection of a patient who was already over one turn ahead.
-That happened 240 times in the 31 loaded runs before, at least once in each, with a lead of up to 4.1. It happened twice in the 19 runs after, with up to 1.3.

@@ -35,7 +35,7 @@ func recordTrace(t *testing.T) (path string) {
 	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3, 0)
 	require.NoError(t, err)
 	defer cluster.KillNodesAndCheckLogs()
-	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100, MaxConcurrency: 16, KeepsAppointments: true}
+	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100, MaxConcurrency: 16}
 	require.NoError(t, workload.ApplyLoad(t.Context(), recorded, options, func(func(bool)) error { return nil }))
 	t.Logf("the recorder stalled for up to %v", recorded.MaxStall)
 	path = filepath.Join(directory, "trace")

@@ -90,12 +90,7 @@ func (g *actorGroup) startPatient(index int, p *patient) {
 		if study.GetId() != g.archivedStudy || index < archivedStudyDeviceCount {
 			d := p.newDevice(study)
 			devices = append(devices, d)
-			pollInterval := time.Duration(d.roundMs) * time.Millisecond / 3
-			if g.options.KeepsAppointments && d.study == g.contendedStudy {
-				g.keepAppointments(d)
-				pollInterval /= contendedDurationFactor // The polls must still suffice to fill a cohort before its first appointments.
-			}
-			g.startActor(pollInterval, peakCheckInFactor, d.runStep)
+			g.startActor(time.Duration(d.roundMs)*time.Millisecond/3, peakCheckInFactor, d.runStep)
 		}
 	}
 	if index%5 == 0 {

@@ -25,7 +25,6 @@ type device struct {
 	devices        [2]*client.Device
 	// uploadedRounds has a key for each round for which the device has uploaded.
 	uploadedRounds sync.Map
-	appointment    earliestAppointment
 }
 
 // defect makes an upload invalid, before or after it is signed.
@@ -95,27 +94,20 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 		mandate = random.Uint32N(mandate + 2)
 	}
 	keyIndex := random.IntN(2)
-	releaseSlot := d.acquireSlot()
-	selection := d.sendCheckIn(ctx, d.devices[keyIndex], d.deviceKeys[keyIndex], mandate)
-	if releaseSlot(); selection != nil {
+	event := trace.CheckIn{Study: d.study, Mandate: mandate, Key: d.deviceKeys[keyIndex].PublicKey()}
+	var selection *client.Selection
+	var err error
+	event.Call = d.recordCall(func(observe client.CallOption) error {
+		defer d.acquireSlot()()
+		selection, err = d.devices[keyIndex].CheckIn(ctx, d.study, mandate, observe, client.MaxAttempts(1))
+		return err
+	})
+	if d.recordCheckIn(event, selection, err); selection != nil {
 		d.runTurn(ctx, random, d.devices[keyIndex], selection)
 	}
 }
 
-// sendCheckIn returns nil unless the device is selected. key is that of signer.
-func (d *device) sendCheckIn(ctx context.Context, signer *client.Device, key *protocol.PrivateKey, mandate uint32) *client.Selection {
-	event := trace.CheckIn{Study: d.study, Mandate: mandate, Key: key.PublicKey()}
-	var selection *client.Selection
-	var err error
-	event.Call = d.recordCall(func(observe client.CallOption) error {
-		selection, err = signer.CheckIn(ctx, d.study, mandate, observe, client.MaxAttempts(1))
-		return err
-	})
-	d.recordCheckIn(event, selection, err)
-	return selection
-}
-
-func (d *device) recordCheckIn(event trace.CheckIn, selection *client.Selection, err error) {
+func (r *run) recordCheckIn(event trace.CheckIn, selection *client.Selection, err error) {
 	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
 	case selection != nil:
 		event.Task, event.Appointment = selection.Task, selection.Appointment
@@ -127,10 +119,7 @@ func (d *device) recordCheckIn(event trace.CheckIn, selection *client.Selection,
 	case event.IsInSession:
 		event.Outcome = trace.Unknown // A retryable refusal, or a declined handshake, which has no reply.
 	}
-	if event.Appointment.RoundMs > 0 {
-		d.appointment.advanceTime(event.Reply + time.Duration(event.Appointment.DelayMs)*time.Millisecond)
-	}
-	trace.AppendEvent(d.trace, &d.trace.CheckIns, event)
+	trace.AppendEvent(r.trace, &r.trace.CheckIns, event)
 }
 
 func (d *device) runTurn(ctx context.Context, random *rand.Rand, signer *client.Device, selection *client.Selection) {

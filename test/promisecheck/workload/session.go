@@ -65,8 +65,8 @@ func (d *sessionDevice) HandleResult(result client.CheckInResult) {
 		d.recordAttempt(&event.Call, attempt)
 	}
 	recordOutcome(&event.Call, result.Err)
-	study := d.studies[slices.IndexFunc(d.studies, func(study *device) bool { return study.study == result.Study })]
-	if study.recordCheckIn(event, result.Selection, result.Err); result.Selection != nil {
-		d.startTurn(study, result.Selection)
+	d.recordCheckIn(event, result.Selection, result.Err)
+	if result.Selection != nil {
+		d.startTurn(d.studies[slices.IndexFunc(d.studies, func(study *device) bool { return study.study == result.Study })], result.Selection)
 	}
 }

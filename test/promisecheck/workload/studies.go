@@ -92,7 +92,7 @@ func (r *run) createStudies(ctx context.Context) (err error) {
 		{&r.amendedStudy, 515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
 		{&r.privateStudy, 1031, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
 		// Most patients of this study must wait for their appointments.
-		{&r.contendedStudy, 13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
+		{new(uint32), 13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
 		{&r.managedStudy, 67, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1, FedAdam: fedAdam}},
 		{&r.criteriaStudy, 1033, &v1.RoundConfig{DurationMs: 3000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
 		{&r.archivedStudy, 5, &v1.RoundConfig{
@@ -106,10 +106,6 @@ func (r *run) createStudies(ctx context.Context) (err error) {
 		switch study.id {
 		case &r.privateStudy:
 			terms.Privacy, researcher = protocol.Privacy{Budget: privateCharge * 5 / 2, Charge: privateCharge}, r.owner.client
-		case &r.contendedStudy:
-			if r.options.KeepsAppointments {
-				study.config.DurationMs *= contendedDurationFactor
-			}
 		case &r.criteriaStudy:
 			terms.Privacy = protocol.Privacy{Budget: privateCharge * 625, Charge: privateCharge}
 			terms.Criteria = []protocol.Criterion{{Column: "age", Operator: ">=", Value: "40"}}
@@ -158,9 +154,6 @@ func (r *run) waitForVersions(ctx context.Context) {
 			study, err := r.researcher.GetStudy(ctx, id)
 			if err == nil && expectedVersions[id] == 0 {
 				expectedVersions[id] = study.GetHeadVersion() + 2
-				if id == r.contendedStudy && r.options.KeepsAppointments {
-					expectedVersions[id] = study.GetHeadVersion() + minContendedVersionCount
-				}
 			}
 			if err != nil || study.GetHeadVersion() < expectedVersions[id] {
 				waitingIDs = append(waitingIDs, id)

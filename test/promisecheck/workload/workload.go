@@ -35,9 +35,6 @@ type Options struct {
 	// MaxConcurrency, if not 0, bounds the polls and the steps of patients and readers that run at once. Otherwise
 	// they can saturate this process, which then sends most uploads after their deadlines.
 	MaxConcurrency int64
-	// KeepsAppointments adds a check-in at each appointment of the contended study, which MaxConcurrency does not delay, and doubles that study's
-	// round duration. Otherwise its devices are late, which triggers journal/bugs/polling-gains-turns-among-late-devices.md in some runs.
-	KeepsAppointments bool
 	// CreatesSegments adds a study with rounds of 200 ms, whose history reaches segments in about a minute.
 	CreatesSegments bool
 	// UpgradeCluster is set if the cluster has version 2. It is called under load.
@@ -60,7 +57,7 @@ type run struct {
 	isBeforeUpgrade              bool
 	slots                        *semaphore.Weighted
 
-	amendedStudy, privateStudy, contendedStudy, managedStudy, archivedStudy, criteriaStudy, unapprovedStudy uint32
+	amendedStudy, privateStudy, managedStudy, archivedStudy, criteriaStudy, unapprovedStudy uint32
 
 	startPosition           uint64
 	patients, batchPatients []*patient
