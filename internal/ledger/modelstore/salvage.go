@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
@@ -51,6 +52,8 @@ func (s *Store) SalvageModels(ctx context.Context, studyID uint32, firstVersion,
 		return nil
 	}
 	models, firstErr := s.listBlockModels(studyID, firstVersion)
+	// A pass ends at its first failure, so in a fixed order one unavailable model would block all later ones.
+	rand.Shuffle(len(models), func(i, j int) { models[i], models[j] = models[j], models[i] })
 	for _, model := range models {
 		if peerMask&model.getFileMaskBit() == 0 {
 			continue

@@ -42,6 +42,17 @@ func TestSalvageSkipsCorruptFilesAndReportsAFailedWrite(t *testing.T) {
 	f.requireLocalModel(auditindex.BlockSize, []byte("64"))
 }
 
+func TestSalvagePassesAModelThatOnlyAnUnreachablePeerMayHave(t *testing.T) {
+	f, peer := newSalvageFixture(t)
+	peer.overwriteFile(peer.getModelPath(2), "corrupt")
+	f.peers = append(f.peers, failFetch)
+	// Each pass fetches a model with probability 1/2.
+	for range 64 {
+		require.ErrorIs(t, f.SalvageModels(t.Context(), studyID, 1, math.MaxUint64-1), errUnreachable)
+	}
+	require.Len(t, f.listContents("/models"), auditindex.BlockSize-2)
+}
+
 func TestReadRepairsASalvagedFile(t *testing.T) {
 	f, _ := newSalvageFixture(t)
 	require.NoError(t, f.SalvageModels(t.Context(), studyID, 1, math.MaxUint64-1))
