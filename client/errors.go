@@ -44,6 +44,8 @@ type UnavailableError struct {
 	Cause error
 	// ServerErrors has the latest error of each server that was tried, with the server's name.
 	ServerErrors []error
+	// IsPinned reports that the call was for one named server, so the others may be available.
+	IsPinned bool
 
 	// isCongested reports that the call spent its congestionBudget.
 	isCongested bool

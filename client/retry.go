@@ -185,6 +185,7 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 
 func (r *retryState) newUnavailableError(ctx context.Context) error {
 	return &UnavailableError{
+		IsPinned:  r.pinned,
 		Operation: r.operation, AttemptCount: r.attemptCount, Cause: context.Cause(ctx), isCongested: r.isCongested(),
 		ServerErrors: slices.DeleteFunc(r.serverErrors, func(err error) bool { return err == nil }),
 	}

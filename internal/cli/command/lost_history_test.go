@@ -36,3 +36,9 @@ func TestMajorityHintIsOmittedIfAReplicaReportsAnotherCause(t *testing.T) {
 		require.Equal(t, expectsHint, strings.Contains(err.Error(), "must be running"), message)
 	}
 }
+
+func TestOneStoppedReplicaIsNotExplainedAsAStoppedCluster(t *testing.T) {
+	for isPinned, expected := range map[bool]string{true: "This command needs that replica", false: "The cluster is not running"} {
+		require.ErrorContains(t, ExplainUnavailability(&client.UnavailableError{ServerErrors: []error{syscall.ECONNREFUSED}, IsPinned: isPinned}), expected)
+	}
+}

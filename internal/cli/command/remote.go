@@ -124,6 +124,9 @@ func ExplainUnavailability(err error) error {
 			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one. A read of old history also needs the object store, if there is one", err)
 		}
 	}
+	if unavailable.IsPinned {
+		return fmt.Errorf("%w\nThis command needs that replica, which is not running. 'fedfence status' shows each one", err)
+	}
 	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
 }
 
