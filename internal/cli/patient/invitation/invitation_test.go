@@ -63,13 +63,17 @@ func TestForeignOutputIsRefusedAndUnchanged(t *testing.T) {
 func TestRenewalKeepsPatientIDsUnderARespelledHeader(t *testing.T) {
 	output, err := completeText(t, "mrn\n01\n02\n", "")
 	require.NoError(t, err)
-	for _, prefix := range []string{"FEDFENCE_", "Fedfence "} {
+	for _, prefix := range []string{"FEDFENCE_", "Fedfence ", "Fedfence", "fedfence-", "fedfence."} {
 		renewed, err := completeText(t, strings.ReplaceAll(output, "fedfence_", prefix), "")
 		require.NoError(t, err)
 		require.Equal(t, output, renewed)
 	}
 	_, err = ReadList(writeFile(t, "mrn,FEDFENCE_PATIENT_ID,Fedfence Patient Id\n01,,\n"), "mrn")
 	require.ErrorContains(t, err, `more than one column is named "fedfence_patient_id"`)
+	_, err = ReadList(writeFile(t, "mrn,fedfence_patient_id_x\n01,\n"), "mrn")
+	require.ErrorContains(t, err, `column "fedfence_patient_id_x" may have patient IDs`)
+	_, err = ReadList(writeFile(t, "mrn,fedfence_patient_id_x,fedfence_patient_id\n01,,\n"), "mrn")
+	require.NoError(t, err)
 }
 
 func TestFormulaStaysTextAndPhoneNumberStaysIntact(t *testing.T) {

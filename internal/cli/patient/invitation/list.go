@@ -98,14 +98,24 @@ func ReadList(path, keyColumn string) (*List, error) {
 
 // restoreAddedNames returns table.Names with the original spelling of each of addedColumns, such as for FEDFENCE_PATIENT_ID.
 func restoreAddedNames(table *csvfile.Table) ([]string, error) {
+	joinLetters := func(name string) string {
+		return strings.ToLower(strings.Join(groupPattern.FindAllString(name, -1), ""))
+	}
 	names := slices.Clone(table.Names)
-	for index, name := range table.Names {
-		if folded := csvfile.FoldName(name); slices.Contains(addedColumns, folded) && !slices.Contains(table.Names, folded) {
-			if _, err := table.FindColumns([]string{folded}); err != nil {
-				return nil, err
+	for _, added := range addedColumns {
+		for index, name := range table.Names {
+			if joinLetters(name) != joinLetters(added) || slices.Contains(table.Names, added) {
+				continue
 			}
-			names[index] = folded
+			if slices.Contains(names, added) {
+				return nil, fmt.Errorf("more than one column is named %q, in different spellings", added)
+			}
+			names[index] = added
 		}
+	}
+	index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(joinLetters(name), joinLetters(patientIDColumn)) })
+	if index >= 0 && !slices.Contains(names, patientIDColumn) {
+		return nil, fmt.Errorf("column %.80q may have patient IDs: rename it to %q, so that no patient gets a second account", names[index], patientIDColumn)
 	}
 	return names, nil
 }
