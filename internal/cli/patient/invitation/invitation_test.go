@@ -72,8 +72,8 @@ func TestRenewalKeepsPatientIDsUnderARespelledHeader(t *testing.T) {
 	require.ErrorContains(t, err, `more than one column is named "fedfence_patient_id"`)
 	_, err = ReadList(writeFile(t, "mrn,fedfence_patient_id_x\n01,\n"), "mrn")
 	require.ErrorContains(t, err, `column "fedfence_patient_id_x" may have patient IDs`)
-	_, err = ReadList(writeFile(t, "mrn,fedfence_patient_id_x,fedfence_patient_id\n01,,\n"), "mrn")
-	require.NoError(t, err)
+	_, err = ReadList(writeFile(t, "mrn,fedfence_patient_id,fedfence_patient_id.1\n01,,\n"), "mrn")
+	require.ErrorContains(t, err, `column "fedfence_patient_id.1" may have patient IDs`)
 }
 
 func TestFormulaStaysTextAndPhoneNumberStaysIntact(t *testing.T) {

@@ -113,9 +113,11 @@ func restoreAddedNames(table *csvfile.Table) ([]string, error) {
 			names[index] = added
 		}
 	}
-	index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(joinLetters(name), joinLetters(patientIDColumn)) })
-	if index >= 0 && !slices.Contains(names, patientIDColumn) {
-		return nil, fmt.Errorf("column %.80q may have patient IDs: rename it to %q, so that no patient gets a second account", names[index], patientIDColumn)
+	index := slices.IndexFunc(names, func(name string) bool {
+		return name != patientIDColumn && strings.Contains(joinLetters(name), joinLetters(patientIDColumn))
+	})
+	if index >= 0 {
+		return nil, fmt.Errorf("column %.80q may have patient IDs: keep them in only one column, named %q, so that no patient gets a second account", names[index], patientIDColumn)
 	}
 	return names, nil
 }
