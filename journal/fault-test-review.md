@@ -197,7 +197,7 @@ No file that `workloads/` had at `1f132b5` has changed, every step of CI remains
 | `TestKnownBugShortCohortsAfterGracefulRestarts` searches 100 seeds, not 10 | **Checks no promise** | It is an expected failure. |
 
 [Short cohorts with other seeds](bugs/short-cohorts-in-random-workloads.md), [the label target](bugs/default-epsilon-exceeds-label-target.md) and
-[`overload.json` on one core](bugs/one-core-overload-violations.md) still fail their strict checks.
+[`overload.json` on one core of a busy machine](bugs/one-core-overload-violations.md) still fail their strict checks.
 
 Ten of the eleven adapted scripts of reported bugs keep their triggers and assertions. Without its aggregator, [that of the rollback](bugs/aggregator-rollback-evidence-refused.md)
 still loses the revocation, so it does not pass by detecting the copy. [The eleventh](bugs/go-delta-loses-small-variance.md) uses `Update.Parameters`, and still fails with `Update.Delta`.

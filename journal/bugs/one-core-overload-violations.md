@@ -13,7 +13,7 @@
   | 1, on two cores beside four busy loops | 1.8 | 37 short cohorts, and five studies without a version. The generators lagged by 8.7 s, and a round lasts 4 s |
 
   No run violated another invariant or exceeded a cohort. All 57,900 revocations were acknowledged within 0.66 s, and no later version included their mandates.
-  **Revocation p99 missed its 50 ms in 21 runs**, with at most 472 ms, and only 7 runs passed. Of three runs with four cores, none had a violation and two missed the p99. No run had an idle machine.
+  **Revocation p99 missed its 50 ms in 21 runs**, with at most 472 ms, and only 7 runs passed. Of three runs with four cores, none had a violation and two missed the p99. None of those had an idle machine. One idle run at `ba4dccf` passed.
 - **Fix:** none.
 - **Test:** none.
 - **Cost:** none.
