@@ -43,7 +43,7 @@ linters:
         # No server, and nothing that servers share, depends on a tool.
         servers:
           list-mode: lax
-          files: ["${config-path}/internal/{ledger,aggregation,audit,node}/**", "!$test"]
+          files: ["${config-path}/internal/{ledger,aggregation,witness,audit,node}/**", "!$test"]
           deny:
             - pkg: github.com/vuong-health-commons/fedfence/internal/cli
             - pkg: github.com/vuong-health-commons/fedfence/internal/harness

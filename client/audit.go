@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -28,11 +29,13 @@ func (p *Patient) GetAuditPage(ctx context.Context, pageSize uint32, pageToken [
 func sendAuditRequest[Response any](p *Patient, send func(*fedfencev1.SignedPayload) (*Response, error)) (*Response, error) {
 	for signatureCount := 1; ; signatureCount++ {
 		issuedAtMs := p.client.options.Now().UnixMilli() + p.clockOffsetMs.Load()
-		signed, err := p.signPayload(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs})
-		if err != nil {
-			return nil, err
-		}
-		response, err := send(signed)
+		response, err := callCurrentCluster(p.client, func() (*Response, error) {
+			signed, err := p.signPayload(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs})
+			if err != nil {
+				return nil, err
+			}
+			return send(signed)
+		})
 		if !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED) || signatureCount == maxAuditSignatureCount {
 			return response, err
 		}
@@ -50,10 +53,14 @@ func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfenc
 // fetchConsentHistory returns an audit with all grants and revocations, which may lack contributions.
 func (p *Patient) fetchConsentHistory(ctx context.Context, options []CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
-		return sendAuditRequest(p, func(signed *fedfencev1.SignedPayload) (*fedfencev1.GetAuditResponse, error) {
-			return p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
-				Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageToken: pageToken, OmitsContributions: true,
-			})
+		return p.fetchHistoryPage(ctx, pageToken, options)
+	})
+}
+
+func (p *Patient) fetchHistoryPage(ctx context.Context, pageToken []byte, options []CallOption) (*fedfencev1.GetAuditResponse, error) {
+	return sendAuditRequest(p, func(signed *fedfencev1.SignedPayload) (*fedfencev1.GetAuditResponse, error) {
+		return p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
+			Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageToken: pageToken, OmitsContributions: true,
 		})
 	})
 }
@@ -62,7 +69,7 @@ func (p *Patient) fetchConsentHistory(ctx context.Context, options []CallOption)
 // It requires the registrar or auditor role.
 func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
-		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
+		return c.requestAuditPage(ctx, transport.Call{Operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
 			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken,
 		})
 	})
@@ -71,15 +78,15 @@ func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, opt
 // GetConsentHistory is GetPatientAudit without the contributions and their totals. It needs no bucket.
 func (c *Client) GetConsentHistory(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
-		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
+		return c.requestAuditPage(ctx, transport.Call{Operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
 			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken, OmitsContributions: true,
 		})
 	})
 }
 
-func (c *Client) requestAuditPage(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
-	call.isAudit = true
-	return callLedger(ctx, c, call, options, (*controlServices).GetAudit, request)
+func (c *Client) requestAuditPage(ctx context.Context, call transport.Call, options []CallOption, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	call.IsAudit = true
+	return callLedger(ctx, c, call, options, (*transport.Services).GetAudit, request)
 }
 
 // mergeAuditPages returns the audit at the first page's position, which all pages describe.

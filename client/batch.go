@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 )
 
 // A batch has at most maxBatchLength elements, and stays below the server's limit of 4 MiB.
@@ -23,7 +24,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []*fedfencev1.SignedPayl
 		largestSize = max(largestSize, len(write.GetPayload())+len(write.GetSignature()))
 	}
 	return sendBatches(writes, min(maxBatchLength, 1+maxBatchBytes/largestSize), func(batch []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
-		response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout, isConsentWrite: true}, options, (*controlServices).WriteBatch, &fedfencev1.WriteBatchRequest{Writes: batch})
+		response, err := callLedger(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout, IsConsentWrite: true}, options, (*transport.Services).WriteBatch, &fedfencev1.WriteBatchRequest{Writes: batch})
 		return response.GetOutcomes(), err
 	})
 }
@@ -31,7 +32,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []*fedfencev1.SignedPayl
 // EnrollPatients is like WriteBatch for enrollments. It requires the registrar role.
 func (c *Client) EnrollPatients(ctx context.Context, enrollments []*fedfencev1.Enroll, options ...CallOption) ([]*fedfencev1.WriteOutcome, error) {
 	return sendBatches(enrollments, maxBatchLength, func(batch []*fedfencev1.Enroll) ([]*fedfencev1.WriteOutcome, error) {
-		response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).EnrollPatients, &fedfencev1.EnrollPatientsRequest{Enrollments: batch})
+		response, err := callLedger(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, (*transport.Services).EnrollPatients, &fedfencev1.EnrollPatientsRequest{Enrollments: batch})
 		return response.GetOutcomes(), err
 	})
 }

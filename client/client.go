@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -67,7 +66,8 @@ type Options struct {
 	// ServerListPath, if set, is a file that keeps the server list, which the Client learns
 	// from responses, across restarts. A Participant keeps the list without it.
 	ServerListPath string
-	// StateDirectory keeps the state of each device that has no file of its own: see Patient.PersistAt.
+	// StateDirectory keeps the state of each device that has no file of its own (see Patient.PersistAt),
+	// and the latest statement of the root key (see Client.Cluster).
 	// The default is fedfence/devices in os.UserConfigDir. InMemory keeps nothing.
 	StateDirectory string
 	// Now is the local wall clock, which may be wrong. It dates audit requests, and
@@ -87,26 +87,12 @@ func LoadCredential(path string) (*tls.Certificate, error) {
 // Client holds what all callers in a process share: the cluster's description,
 // its parsed CA certificate, and pooled connections. It is safe for concurrent use.
 type Client struct {
-	cluster *protocol.Cluster
 	options Options
+	// pinnedWitness is that of the description that New received.
+	pinnedWitness *protocol.Witness
 
-	directory  serverDirectory
+	transport  *transport.Transport
 	closeCount atomic.Uint32
-}
-
-// server is a ledger replica, which has services, or an aggregator.
-type server struct {
-	protocol.Server
-	services *controlServices
-	// tls has no session cache: each dial supplies its owner's link.
-	tls *tls.Config
-	// pool and pooledLink serve pooled calls. The servers of a role share pooledLink.
-	pool       connectionPool
-	pooledLink *link
-	// An audit takes a slot of auditQueue, which only replicas have, before one of queue.
-	queue, auditQueue *attemptQueue
-	// sessionRetryTime is when to try protocol.SessionPath again at an aggregator that did not know it, or nil.
-	sessionRetryTime atomic.Pointer[time.Time]
 }
 
 // New returns a Client of cluster. It opens no connection.
@@ -120,56 +106,26 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, time.Second)
 	options.MaxPooledConnections = cmp.Or(options.MaxPooledConnections, 256)
-	if options.Dial == nil {
-		options.Dial = newDialer(options.Credential != nil).DialContext
-	}
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	roots, err := cluster.NewCertPool()
+	shared, err := transport.New(cluster, transport.Options{
+		Credential: options.Credential, Dial: options.Dial, Observer: options.Observer, IsPooled: options.Connections == Pooled,
+		AttemptTimeout: options.AttemptTimeout, WriteWaitTimeout: options.WriteWaitTimeout,
+		MaxPooledConnections: options.MaxPooledConnections, ServerListPath: options.ServerListPath,
+		StatementPath: getStatementPath(cluster, options.StateDirectory),
+	})
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cluster: cluster, options: options}
-	ledgerTLS, aggregatorTLS := newTLSConfig(roots, protocol.LedgerServerName), newTLSConfig(roots, protocol.AggregatorServerName)
-	ledgerTLS.VerifyConnection, aggregatorTLS.VerifyConnection = c.directory.refuseRevokedNode, c.directory.refuseRevokedNode
-	if options.Credential != nil {
-		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
-		ledgerTLS.NextProtos = append(ledgerTLS.NextProtos, protocol.CredentialALPN)
-	}
-	ledgerLink, aggregatorLink := &link{isPooled: true}, &link{isPooled: true}
-	c.directory.cluster, c.directory.cachePath = cluster, options.ServerListPath
-	c.directory.newLedger = func(ledger protocol.Server) *server {
-		return &server{
-			Server: ledger, services: newControlServices(c, ledger.Address), tls: ledgerTLS, pooledLink: ledgerLink,
-			queue: newAttemptQueue(options.MaxPooledConnections), auditQueue: newAttemptQueue(max(1, options.MaxPooledConnections/auditShareDivisor)),
-		}
-	}
-	c.directory.newAggregator = func(aggregator protocol.Server) *server {
-		return &server{
-			Server: aggregator, tls: aggregatorTLS, pooledLink: aggregatorLink, queue: newAttemptQueue(options.MaxPooledConnections),
-		}
-	}
-	c.directory.loadServers()
-	return c, nil
+	return &Client{options: options, pinnedWitness: cluster.Witness, transport: shared}, nil
 }
 
-func newDialer(hasCredential bool) *net.Dialer {
-	// Attempt timeouts detect dead peers, so TCP keep-alive would only add system calls.
-	dialer := &net.Dialer{KeepAlive: -1, Control: netconn.ConfigureClientSocket}
-	if hasCredential {
-		dialer.Control = func(network, address string, socket syscall.RawConn) error {
-			return errors.Join(netconn.ConfigureClientSocket(network, address, socket), netconn.MarkPriority(network, address, socket))
-		}
-	}
-	return dialer
-}
-
-// Cluster returns the description that New received. The caller must not modify it.
-func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
+// ListServers returns the last list that a server sent, or else the cluster file's. The caller must not modify it.
+func (c *Client) ListServers() protocol.ServerList { return c.transport.Directory.ListServers() }
 
 // Close closes the pooled connections that no call is using, and ends the retries of patients whose state could not be saved.
 func (c *Client) Close() {
 	c.closeCount.Add(1)
-	c.directory.current.Load().closeIdleConnections()
+	c.transport.CloseIdleConnections()
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 )
 
 // RevokeCredential makes the ledger refuse the certificate with serialNumber,
@@ -13,7 +14,7 @@ import (
 // of holder. It requires the operator role.
 func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, holder string, options ...CallOption) error {
 	requestID := newRequestID()
-	_, err := callLedger(ctx, c, call{}, options, (*controlServices).RevokeCredential, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
+	_, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).RevokeCredential, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
 	return err
 }
 
@@ -21,7 +22,7 @@ func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, hold
 // was revoked by name before, and keeps a researcher's studies running. It requires the operator role.
 func (c *Client) RegisterCredential(ctx context.Context, credential *fedfencev1.Credential, options ...CallOption) error {
 	request := &fedfencev1.RegisterCredentialRequest{RequestId: newRequestID(), Credential: credential}
-	_, err := callLedger(ctx, c, call{}, options, (*controlServices).RegisterCredential, request)
+	_, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).RegisterCredential, request)
 	return err
 }
 
@@ -35,7 +36,7 @@ func (c *Client) ListRevokedCredentials(ctx context.Context, options ...CallOpti
 // GetRevocationList returns the revoked serial numbers and holders. It requires the operator role.
 func (c *Client) GetRevocationList(ctx context.Context, options ...CallOption) (*fedfencev1.ListRevokedCredentialsResponse, error) {
 	for list := new(fedfencev1.ListRevokedCredentialsResponse); ; {
-		page, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRevokedCredentials, &fedfencev1.ListRevokedCredentialsRequest{FirstSerialNumber: list.NextSerialNumber})
+		page, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ListRevokedCredentials, &fedfencev1.ListRevokedCredentialsRequest{FirstSerialNumber: list.NextSerialNumber})
 		if err != nil {
 			return nil, err
 		}

@@ -2,9 +2,13 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // maxConnectedWait is below the aggregators' idle timeout.
@@ -43,13 +47,6 @@ func (c *checkInPlans) getConnectedWait() (wait time.Duration) {
 	return wait
 }
 
-// connectionReuse is what a request tells the aggregator of the device's next one.
-type connectionReuse struct {
-	isLast bool
-	// idleTime is the value of protocol.IdleHeader, or 0 if it is unknown.
-	idleTime time.Duration
-}
-
 // estimateIdleTime returns the time until the next turn or upload, or 0 without a plan.
 // It assumes that the training for each selection ends at a uniform time within half a round.
 func (d *Device) estimateIdleTime() (idleTime time.Duration) {
@@ -76,12 +73,68 @@ func (d *Device) releaseConnections() {
 }
 
 func (d *Device) closeUnneededConnections() {
-	if d.userCount.Load() > 0 || d.pool.findConnectedServer() == "" {
+	if d.userCount.Load() > 0 || d.pool.FindConnectedServer() == "" {
 		return
 	}
 	if wait := d.plans.getConnectedWait(); wait > 0 {
 		time.AfterFunc(wait, func() { d.closeUnneededConnections() })
 	} else {
-		d.pool.closeIdleConnections()
+		d.pool.CloseIdleConnections()
 	}
+}
+
+// deviceRequest is a check-in followed by an upload, of which one may be nil.
+type deviceRequest struct {
+	checkIn *protocol.SessionCheckIn
+	// token, unless nil, is the check-in's proof.
+	token  *protocol.MAC
+	upload *protocol.Upload
+	isLast bool
+}
+
+// encodeBody signs what the connection does not authenticate.
+func (d *Device) encodeBody(r deviceRequest, isAuthenticated bool) (header, payload []byte, err error) {
+	header = make([]byte, 0, 512)
+	if r.checkIn != nil {
+		switch {
+		case isAuthenticated:
+			r.checkIn.Proof = nil
+		case r.token != nil:
+			r.checkIn.Proof = r.token[:]
+		default:
+			if r.checkIn.Proof, err = d.key.Sign(r.checkIn.SignedBytes(d.client.Cluster().ID)); err != nil {
+				return nil, nil, fmt.Errorf("sign check-in: %w", err)
+			}
+		}
+		header = r.checkIn.Append(header)
+	}
+	if r.upload == nil {
+		return header, nil, nil
+	}
+	if !isAuthenticated && !r.upload.IsSigned() {
+		err = d.SignUpload(r.upload)
+	}
+	fields := *r.upload
+	fields.Payload = nil
+	return fields.Append(header), r.upload.Payload, err
+}
+
+// sendRequest returns the body of a response with status 200.
+func (d *Device) sendRequest(attempt *transport.AttemptContext, r deviceRequest) ([]byte, error) {
+	request := &transport.DeviceRequest{
+		Path: protocol.SessionPath, IsLast: r.isLast, IdleTime: d.estimateIdleTime(),
+		EncodeBody: func(isAuthenticated bool) ([]byte, []byte, error) { return d.encodeBody(r, isAuthenticated) },
+	}
+	if r.checkIn == nil {
+		request.Path = protocol.UploadPath
+	}
+	if attempt.Link.IsPooled {
+		return d.client.transport.SendDeviceRequest(attempt, &attempt.Server.Pool, request)
+	}
+	// A token costs an aggregator less than a signature, so the upload that follows it authenticates the connection.
+	if r.checkIn != nil && r.token == nil || r.upload != nil && !r.upload.IsSigned() {
+		request.Key = d.key
+	}
+	defer d.finishRequest(d.startRequest(attempt))
+	return d.client.transport.SendDeviceRequest(attempt, &d.pool, request)
 }

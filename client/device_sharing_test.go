@@ -6,19 +6,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 )
 
 func TestRequestWaitsForABusyConnectionOnlyAsLongAsAHandshakeTakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var device Device
-		device.link.roundTrip.Store(int64(time.Second))
-		busy, other := new(server), new(server)
+		device.link.SetRoundTrip(time.Second)
+		busy, other := new(transport.Server), new(transport.Server)
 		busy.Name = "busy"
-		measureWait := func(target *server, busyTime time.Duration) time.Duration {
-			first, startTime := device.startRequest(&attemptContext{Context: t.Context(), server: busy, link: &device.link}), time.Now()
+		measureWait := func(target *transport.Server, busyTime time.Duration) time.Duration {
+			first, startTime := device.startRequest(&transport.AttemptContext{Context: t.Context(), Server: busy, Link: &device.link}), time.Now()
 			require.Equal(t, "busy", device.findConnectedServer())
 			time.AfterFunc(busyTime, func() { device.finishRequest(first) })
-			device.finishRequest(device.startRequest(&attemptContext{Context: t.Context(), server: target, link: &device.link}))
+			device.finishRequest(device.startRequest(&transport.AttemptContext{Context: t.Context(), Server: target, Link: &device.link}))
 			return time.Since(startTime)
 		}
 		require.Equal(t, time.Second, measureWait(busy, time.Second))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -17,7 +18,7 @@ func (c *Client) IssueEnrollmentCode(ctx context.Context, patient *protocol.Pati
 	if patient != nil {
 		request.PatientId = patient[:]
 	}
-	return callLedger(ctx, c, call{}, options, (*controlServices).IssueEnrollmentCode, request)
+	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).IssueEnrollmentCode, request)
 }
 
 // IssueEnrollmentCodes returns a one-time code for each of up to 1,000 patients, and "" for one who
@@ -29,7 +30,7 @@ func (c *Client) IssueEnrollmentCodes(
 	for _, patient := range patients {
 		request.PatientIds = append(request.PatientIds, patient[:])
 	}
-	return callLedger(ctx, c, call{}, options, (*controlServices).IssueEnrollmentCodes, request)
+	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).IssueEnrollmentCodes, request)
 }
 
 // RedeemEnrollmentCode registers key as the patient key that code allows. Store
@@ -38,5 +39,5 @@ func (c *Client) RedeemEnrollmentCode(ctx context.Context, code string, key prot
 	if _, _, err := protocol.SplitEnrollmentCode(code); err != nil {
 		return nil, fmt.Errorf("%w. It was not sent, because it may be part of a recovery code, which is secret", err)
 	}
-	return callLedger(ctx, c, call{}, options, (*controlServices).RedeemEnrollmentCode, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: key})
+	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).RedeemEnrollmentCode, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: key})
 }

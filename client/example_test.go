@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -117,22 +116,15 @@ func createExampleStudy(ctx context.Context, directory string) *fedfencev1.Study
 	return mustSucceed(newExampleClient(directory, "reviewer").ApproveStudy(ctx, study))
 }
 
-// buildExampleBinary builds beside the test binary, whose directory go test deletes.
-var buildExampleBinary = sync.OnceValue(func() string {
-	path := mustSucceed(os.Executable()) + ".example"
-	mustSucceed(exec.Command("go", "build", "-buildvcs=false", "-o", path, "../cmd/fedfence").Output())
-	return path
-})
-
 // TestMain keeps the build, which takes minutes with a cold cache, out of the examples' timeouts.
 func TestMain(m *testing.M) {
-	buildExampleBinary()
+	mustSucceed(clustertest.BuildSharedBinary())
 	m.Run()
 }
 
 func startExampleCluster(ctx context.Context) (directory string, stop func()) {
 	directory = mustSucceed(os.MkdirTemp("", "fedfence-example"))
-	started := mustSucceed(localcluster.StartNodes(ctx, localcluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
+	started := mustSucceed(localcluster.StartNodes(ctx, localcluster.Options{Executable: mustSucceed(clustertest.BuildSharedBinary()), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
 	return directory, func() {
 		if err := errors.Join(started.StopNodes(), os.RemoveAll(directory)); err != nil {
 			panic(err)

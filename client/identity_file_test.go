@@ -48,7 +48,7 @@ func TestSessionResendsTheRevocationOfAnIdentityFile(t *testing.T) {
 	mustSucceed(f.loadPatient().SignRevocation(mockStudy))
 	require.ErrorIs(t, f.participant.Run(t.Context()), client.ErrNoMandate)
 	f.mock.runLocked(func() { require.Len(t, f.mock.receipts, 2) })
-	require.Empty(t, f.loadPatient().GetState().Unacknowledged)
+	require.False(t, f.loadPatient().GetState().IsRevocationPending(protocol.AllStudies))
 }
 
 func TestRevocationByAnotherProcessStopsTheReadingOfFields(t *testing.T) {
@@ -112,7 +112,10 @@ func TestRevocationIsSentAfterTheIdentityFileIsDeleted(t *testing.T) {
 func TestSignedRevocationOfAnEarlierReleaseSurvivesARestore(t *testing.T) {
 	t.Parallel()
 	f := newSharedFile(t)
-	mustSucceed(f.loadPatient().SignRevocation(mockStudy))
+	stored, file := mustSucceed(identity.Load(f.path)), mustSucceed(identity.Lock(t.Context(), f.path))
+	stored.State.Unacknowledged = append(stored.State.Unacknowledged, mustSucceed(f.loadPatient().SignRevocation(mockStudy)))
+	require.NoError(t, file.Save(stored))
+	file.Unlock()
 	require.NoError(t, os.RemoveAll(f.path+".revocations"))
 	restored := *f.mock.cluster
 	restored.ID, restored.PreviousIDs = protocol.NewID(), []protocol.ClusterID{restored.ID}
@@ -121,5 +124,5 @@ func TestSignedRevocationOfAnEarlierReleaseSurvivesARestore(t *testing.T) {
 	f.loadPatient().AcceptConflict(mockStudy, 9)
 	requests := f.loadPatient().GetState().RevocationRequests
 	require.Len(t, requests, 1)
-	require.Equal(t, client.RevocationRequest{Nonce: requests[0].Nonce, Cluster: restored.ID, StudyName: "alpha"}, requests[0])
+	require.Equal(t, client.RevocationRequest{Nonce: requests[0].Nonce, KeyGeneration: 1, Cluster: restored.ID, StudyName: "alpha"}, requests[0])
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -74,11 +75,9 @@ func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.S
 // checking each against the paired key. Participants follow the new list at once. Sessions
 // call it when needed, so call it only when the patient asks, such as by opening the app.
 func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
-	// The list replaces the stored mandates, whose columns an earlier call may have failed to record.
-	l.Patient.recordMandateColumns(l.Patient.ListMandates())
 	_, err := l.fetchMandates(ctx, options)
 	storageErr := l.Patient.saveState(jsonfile.LockTimeout)
-	l.Patient.recordMandateColumns(l.Patient.ListMandates())
+	l.Patient.pruneSamples()
 	if err := cmp.Or(l.checkPairing(), err); err != nil {
 		return nil, err
 	}
@@ -93,7 +92,9 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 	case <-ctx.Done():
 		return nil, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
 	}
-	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, nil, options)
+	response, err := callCurrentCluster(l.Patient.client, func() (*fedfencev1.ListDeviceMandatesResponse, error) {
+		return l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +139,14 @@ func (l *LinkedPatient) RevokeMandatesByName(ctx context.Context, nameOrID strin
 }
 
 func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationRequest, options []CallOption) ([]*fedfencev1.Receipt, error) {
+	defer l.Patient.pruneSamples()
 	defer l.Patient.trackRevocationCall()()
-	// The revocation discards stored mandates, and must not wait for the record of their columns.
-	defer l.Patient.recordMandateColumns(l.Patient.ListMandates())
 	request := l.Patient.addRevocation(target)
 	l.Patient.saveBeforeSending()
 	receipts, err := l.sendRevocations(ctx, request, options)
+	if err == nil {
+		_, err = l.Patient.sendOutbox(ctx, options)
+	}
 	switch storageErr := l.Patient.saveState(revocationStorageTimeout); {
 	case err != nil:
 		err = errors.Join(err, storageErr)
@@ -157,26 +160,19 @@ func (l *LinkedPatient) revokeStudy(ctx context.Context, target RevocationReques
 	return receipts, err
 }
 
-// isStoredAsPending reports whether a new process would send request, or one that it replaces.
+// isStoredAsPending reports whether a new process would send request.
 func (l *LinkedPatient) isStoredAsPending(request RevocationRequest) bool {
 	stored, _, _ := l.Patient.listStoredRequests() // An unreadable request is not sent.
-	return slices.ContainsFunc(request.listNonces(), PatientState{RevocationRequests: stored}.hasRevocation)
-}
-
-// isFinished reports whether another call has finished the request with nonce. The loss of the directory finishes none.
-func (l *LinkedPatient) isFinished(nonce protocol.ID) bool {
-	if directory := l.Patient.revocations; directory != nil {
-		if _, err := os.Stat(directory.path); err != nil {
-			return false
-		}
-	}
-	return !l.Patient.GetState().hasRevocation(nonce)
+	return findRequest(PatientState{RevocationRequests: stored}.listRevocations(), request.Nonce) >= 0
 }
 
 // sendRevocations also ends the mandates of which the device learns only from the ledger, except
 // those that were granted after one of the request's receipts. It records the answers in memory.
 func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationRequest, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
 	if err := l.Patient.lookUpStudy(ctx, &request, options); err != nil {
+		if GetRejection(err) != nil {
+			l.Patient.recordAnswer(request, nil)
+		}
 		return nil, err
 	}
 	var rejectionErr error
@@ -198,6 +194,11 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 		if response == nil {
 			return receipts, err
 		}
+		if cluster := l.Patient.client.Cluster().ID; cluster != request.Cluster {
+			request.bindCluster(cluster)
+			later, err := l.sendRevocations(ctx, request, options)
+			return append(receipts, later...), err
+		}
 		var active []RevokedMandate
 		for _, listed := range response.GetMandates() {
 			if listed.GetPosition() < positionLimit {
@@ -205,23 +206,18 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 			}
 		}
 		if len(active) == 0 {
-			l.Patient.recordAnswer(request)
+			l.Patient.recordAnswer(request, nil)
 			return receipts, nil
 		}
-		if l.isFinished(nonce) {
-			// The list may have a mandate that the patient granted after that.
+		if l.Patient.GetState().isAnswered(nonce) {
+			// Another call has finished the request. The list may have a mandate that the patient granted after that.
 			return receipts, nil
 		}
 		if unsent = slices.DeleteFunc(active, func(mandate RevokedMandate) bool { return slices.Contains(request.Mandates, mandate) }); len(unsent) == 0 {
 			return receipts, cmp.Or(rejectionErr, errors.New("the ledger still lists a mandate whose revocation it has answered"))
 		}
-		mandates := slices.Concat(request.Mandates, unsent)
-		request.Mandates = mandates
-		l.Patient.applyUpdate(func(state *PatientState) {
-			if index := findRequest(state.RevocationRequests, nonce); index >= 0 {
-				state.RevocationRequests[index].Mandates = mandates
-			}
-		})
+		request.Mandates = slices.Concat(request.Mandates, unsent)
+		l.Patient.applyRequest(request)
 	}
 }
 
@@ -256,20 +252,18 @@ func appendRevokedMandate(mandates []RevokedMandate, study uint32, write *fedfen
 	return mandates
 }
 
-func (p *Patient) listDeviceMandates(
-	ctx context.Context, deviceKey protocol.Signer, countedClusterID []byte, options []CallOption,
-) (*fedfencev1.ListDeviceMandatesResponse, error) {
-	signature, err := deviceKey.Sign(protocol.EncodeMandateRequest(p.client.cluster.ID, p.id, deviceKey.PublicKey()))
+func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Signer, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
+	signature, err := deviceKey.Sign(protocol.EncodeMandateRequest(p.client.Cluster().ID, p.id, deviceKey.PublicKey()))
 	if err != nil {
 		return nil, fmt.Errorf("sign mandate request: %w", err)
 	}
-	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature, CountedClusterId: countedClusterID}
+	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature, ReadsValidity: true}
 	stored, documents := p.GetState().Terms, make(map[string][]byte)
 	for _, terms := range stored[:min(len(stored), protocol.MaxSessionStudyCount)] {
 		hash := terms.computeHash()
 		request.KnownTermsHashes, documents[string(hash[:])] = append(request.KnownTermsHashes, hash[:]), terms.Document
 	}
-	response, err := callLedger(ctx, p.client, p.newCall("ListDeviceMandates"), options, (*controlServices).ListDeviceMandates, request)
+	response, err := callLedger(ctx, p.client, p.newCall("ListDeviceMandates"), options, (*transport.Services).ListDeviceMandates, request)
 	for _, listed := range response.GetMandates() {
 		if terms := listed.GetSignedTerms(); terms != nil && len(terms.Document) == 0 {
 			terms.Document = documents[string(terms.Hash)]

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -15,7 +16,7 @@ func (c *Client) ConfirmMajority(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isConfirmed atomic.Bool
-	sendRead := func(onlyServer *server) error {
+	sendRead := func(onlyServer *transport.Server) error {
 		// The read is linearizable on replicas of every release, also if the study does not exist.
 		_, _, err := c.relayJSON(ctx, fedfencev1connect.StudyServiceGetStudyProcedure, []byte(`{"name":"portal-health-check"}`), onlyServer)
 		if err == nil {
@@ -25,7 +26,7 @@ func (c *Client) ConfirmMajority(ctx context.Context) error {
 		return err
 	}
 	var reads sync.WaitGroup
-	for _, target := range c.directory.current.Load().ledgers.listAll() {
+	for _, target := range c.transport.Directory.ListLedgers() {
 		reads.Go(func() {
 			if timeutil.Sleep(ctx, c.options.AttemptTimeout/2) == nil {
 				_ = sendRead(target)

@@ -18,6 +18,8 @@ import (
 // Once isBlocked is set, its reads of the mandates wait until unblocked is closed.
 type blockedReadPhone struct {
 	*testPhone
+	study            uint32
+	blocksFirstRead  bool
 	isBlocked        atomic.Bool
 	blockedReadCount atomic.Int64
 	unblocked        chan struct{}
@@ -50,7 +52,8 @@ func (p *blockedReadPhone) startParticipant(readInterval time.Duration, train cl
 	linked, participant := p.startProcess(train)
 	_, err := linked.SyncMandates(p.t.Context())
 	require.NoError(p.t, err)
-	participant.LinkingReadInterval = readInterval
+	p.isBlocked.Store(p.blocksFirstRead)
+	participant.LinkingReadInterval, participant.Study, participant.AllStudies = readInterval, p.study, p.study == protocol.AllStudies
 	result := make(chan error)
 	go func() { result <- participant.Run(p.t.Context()) }()
 	p.t.Cleanup(func() { require.ErrorIs(p.t, <-result, context.Canceled) })
@@ -113,18 +116,27 @@ func TestPeriodicMandateReadCancelsTheTurnOfARevokedMandate(t *testing.T) {
 	require.Never(t, func() bool { return p.countUploads() > uploadCount }, 500*time.Millisecond, 10*time.Millisecond)
 }
 
-func TestMandateReadForANewerGrantPrecedesTheNextCheckIn(t *testing.T) {
+func TestMandateReadForANewerGrantDelaysNoCheckIn(t *testing.T) {
+	t.Parallel()
+	for _, study := range []uint32{protocol.AllStudies, mockStudy} {
+		p := newBlockedReadPhone(t)
+		p.study = study
+		p.startParticipant(time.Hour, trainConstant)
+		p.waitForMoreUploads(1)
+		p.isBlocked.Store(true)
+		p.mock.runLocked(func() { p.mock.grantPosition = 100 })
+		p.waitForBlockedRead()
+		p.waitForMoreUploads(3)
+		require.EqualValues(t, 1, p.blockedReadCount.Load())
+	}
+}
+
+func TestFirstMandateReadDelaysNoCheckIn(t *testing.T) {
 	t.Parallel()
 	p := newBlockedReadPhone(t)
+	p.blocksFirstRead = true
 	p.startParticipant(time.Hour, trainConstant)
-	p.waitForMoreUploads(1)
-	p.isBlocked.Store(true)
-	p.mock.runLocked(func() { p.mock.grantPosition, p.mock.refusalCode = 100, protocol.CodeNotDue })
 	p.waitForBlockedRead()
-	var checkInCount int
-	p.mock.runLocked(func() { checkInCount, p.mock.refusalCode = len(p.mock.checkIns), "" })
-	time.Sleep(500 * time.Millisecond)
-	p.mock.runLocked(func() { require.Len(t, p.mock.checkIns, checkInCount) })
-	close(p.unblocked)
-	p.waitForMoreUploads(2)
+	p.waitForMoreUploads(3)
+	require.EqualValues(t, 1, p.readCount.Load())
 }

@@ -53,6 +53,9 @@ type mockExchange struct {
 	dialCount, openSocketCount, writeCount atomic.Int64
 
 	mutex sync.Mutex
+	// statuses has the reports, as STATE/COLUMN. They run beside the calls that a test scripts, so no middleware sees them.
+	statuses       []string
+	defersStatuses bool
 	// positions has the position of the latest write per study, for all patients together.
 	positions       map[uint32]uint64
 	receipts        map[protocol.Hash]*fedfencev1.Receipt
@@ -89,7 +92,6 @@ func startMockExchange(t testing.TB) *mockExchange {
 	routes := http.NewServeMux()
 	routes.Handle(fedfencev1connect.PatientServiceWriteProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceWriteProcedure, m.handleWrite))
 	routes.Handle(fedfencev1connect.PatientServiceGetAuditProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceGetAuditProcedure, m.handleAudit))
-	routes.HandleFunc(protocol.CheckInPath, m.handleCheckIn)
 	routes.HandleFunc(protocol.SessionPath, m.handleSession)
 	routes.HandleFunc(protocol.UploadPath, m.handleUpload)
 	for _, config := range append(nodes.Ledgers, nodes.Aggregators...) {
@@ -104,7 +106,9 @@ func (m *mockExchange) startServer(t testing.TB, config *node.Config, routes htt
 	server := &httptest.Server{Listener: listener, TLS: config.NewServerTLSConfig(), Config: &http.Server{
 		ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if intercept := m.middleware.Load(); intercept != nil {
+			if path := request.URL.Path; path == fedfencev1connect.DeviceServiceReportDeviceStatusProcedure {
+				connect.NewUnaryHandlerSimple(path, m.recordStatuses).ServeHTTP(writer, request)
+			} else if intercept := m.middleware.Load(); intercept != nil {
 				(*intercept)(config.Name, writer, request, routes)
 			} else {
 				routes.ServeHTTP(writer, request)
@@ -187,6 +191,9 @@ func (m *mockExchange) handleWrite(_ context.Context, request *fedfencev1.WriteR
 		}
 		m.positions[payload.Study] = receipt.GetPosition()
 		receipt.Granted = &fedfencev1.MandateRef{StudyId: payload.Study, Index: uint32(100 + receipt.GetPosition())}
+	case *protocol.NamedRevocation:
+		// The mock is below cluster version 4.
+		return nil, newRejection(&fedfencev1.Rejection{Reason: fedfencev1.RejectionReason_REJECTION_REASON_INVALID_ARGUMENT})
 	case *protocol.Revocation:
 		m.positions[payload.Study] = receipt.GetPosition()
 		m.revocations = append(m.revocations, &fedfencev1.AuditRevocation{StudyId: payload.Study, Position: receipt.GetPosition()})
@@ -212,33 +219,6 @@ func newRejection(rejection *fedfencev1.Rejection) error {
 	return rejected
 }
 
-func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.Request) {
-	body, _ := io.ReadAll(request.Body)
-	checkIn, err := protocol.ParseCheckIn(body)
-	if err != nil {
-		writeRefusal(writer, request, protocol.CodeMalformed, 0)
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.checkIns = append(m.checkIns, receivedCheckIn{hasToken: len(checkIn.Proof) == protocol.MACSize, resumed: request.TLS.DidResume})
-	if string(checkIn.Proof) != string(m.token[:]) && !checkIn.Key.Verify(checkIn.SignedBytes(m.cluster.ID), checkIn.Proof) {
-		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
-		return
-	}
-	if request.TLS.CurveID != tls.CurveP256 {
-		http.Error(writer, fmt.Sprintf("key exchange is %v, expected P-256", request.TLS.CurveID), http.StatusBadRequest)
-		return
-	}
-	assignment := protocol.Assignment{Ticket: protocol.MAC{9}, Token: m.token, TimeMs: mockTimeMs}
-	if checkIn.TermsHash != m.task.TermsHash {
-		assignment.Terms = m.terms
-	}
-	response := m.task.Append(assignment.AppendPrefix(nil))
-	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
-	_, _ = writer.Write(response)
-}
-
 // handleSession selects the device in each study that is due.
 func (m *mockExchange) handleSession(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
@@ -258,6 +238,10 @@ func (m *mockExchange) handleSession(writer http.ResponseWriter, request *http.R
 		writeRefusal(writer, request, protocol.CodeBadToken, 0)
 		return
 	}
+	if request.TLS.CurveID != tls.CurveP256 {
+		http.Error(writer, fmt.Sprintf("key exchange is %v, expected P-256", request.TLS.CurveID), http.StatusBadRequest)
+		return
+	}
 	reply := protocol.SessionReply{Token: m.token, TimeMs: mockTimeMs, GrantPosition: m.grantPosition}
 	for _, study := range checkIn.Studies {
 		outcome := protocol.StudyOutcome{Study: study.Study, Appointment: m.appointment, Code: m.refusalCode}
@@ -271,7 +255,9 @@ func (m *mockExchange) handleSession(writer http.ResponseWriter, request *http.R
 			reply.Outcomes = append(reply.Outcomes, outcome)
 		}
 	}
-	_, _ = writer.Write(reply.Append(nil))
+	response := reply.Append(nil)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
+	_, _ = writer.Write(response)
 }
 
 func (m *mockExchange) handleUpload(writer http.ResponseWriter, request *http.Request) {

@@ -6,25 +6,33 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 )
 
 // GetClusterStatus returns the members and aggregators, as a ledger majority
 // confirms them. It requires the operator role.
 func (c *Client) GetClusterStatus(ctx context.Context, options ...CallOption) (*fedfencev1.GetClusterStatusResponse, error) {
-	return callLedger(ctx, c, call{}, options, (*controlServices).GetClusterStatus, &fedfencev1.GetClusterStatusRequest{})
+	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).GetClusterStatus, &fedfencev1.GetClusterStatusRequest{})
 }
 
 // GetReplicaStatus returns the local state of one replica, also without a
 // majority. It requires the operator role.
 func (c *Client) GetReplicaStatus(ctx context.Context, serverName string, options ...CallOption) (*fedfencev1.ReplicaStatus, error) {
-	response, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true}, options, (*controlServices).GetReplicaStatus, &fedfencev1.GetReplicaStatusRequest{})
+	response, err := callLedger(ctx, c, transport.Call{FirstServer: serverName, Pinned: true}, options, (*transport.Services).GetReplicaStatus, &fedfencev1.GetReplicaStatusRequest{})
 	return response.GetStatus(), err
 }
 
 // AddMember admits a replica, which joins as a learner and votes once it has
 // caught up. It requires the operator role.
 func (c *Client) AddMember(ctx context.Context, name, address string, options ...CallOption) error {
-	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).AddMember, &fedfencev1.AddMemberRequest{Name: name, Address: address})
+	_, err := callLedger(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, (*transport.Services).AddMember, &fedfencev1.AddMemberRequest{Name: name, Address: address})
+	return err
+}
+
+// SetLeaderPreference moves the leadership to the first of targets, which are sites or voters, that can take it, and keeps it
+// there. Without targets, the voter with the lowest write latency leads. It does not wait for the move. It requires the operator role.
+func (c *Client) SetLeaderPreference(ctx context.Context, targets []string, options ...CallOption) error {
+	_, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).SetLeaderPreference, &fedfencev1.SetLeaderPreferenceRequest{Targets: targets})
 	return err
 }
 
@@ -39,7 +47,7 @@ func (c *Client) ForceRemoveMember(ctx context.Context, name string, options ...
 }
 
 func (c *Client) removeMember(ctx context.Context, request *fedfencev1.RemoveMemberRequest, options []CallOption) error {
-	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).RemoveMember, request)
+	_, err := callLedger(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, (*transport.Services).RemoveMember, request)
 	return err
 }
 
@@ -50,24 +58,24 @@ func (c *Client) CheckHistory(ctx context.Context, serverName string, minCheckTi
 	if !minCheckTime.IsZero() {
 		request.MaxCheckAgeMs = new(uint32(min(max(time.Since(minCheckTime).Milliseconds(), 0), math.MaxUint32)))
 	}
-	response, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true, extraTimeout: slowCallTimeout}, options, (*controlServices).CheckHistory, request)
+	response, err := callLedger(ctx, c, transport.Call{FirstServer: serverName, Pinned: true, ExtraTimeout: slowCallTimeout}, options, (*transport.Services).CheckHistory, request)
 	return response.GetStatus(), err
 }
 
 // ListLostHistory returns the segments and models for which one replica found no source. It requires the operator role.
 func (c *Client) ListLostHistory(ctx context.Context, serverName string, options ...CallOption) (*fedfencev1.ListLostHistoryResponse, error) {
-	return callLedger(ctx, c, call{firstServer: serverName, pinned: true}, options, (*controlServices).ListLostHistory, &fedfencev1.ListLostHistoryRequest{})
+	return callLedger(ctx, c, transport.Call{FirstServer: serverName, Pinned: true}, options, (*transport.Services).ListLostHistory, &fedfencev1.ListLostHistoryRequest{})
 }
 
 // RepairHistory gives one replica a copy of a segment or a model. It requires the operator role.
 func (c *Client) RepairHistory(ctx context.Context, serverName string, request *fedfencev1.RepairHistoryRequest, options ...CallOption) error {
-	_, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true, extraTimeout: slowCallTimeout}, options, (*controlServices).RepairHistory, request)
+	_, err := callLedger(ctx, c, transport.Call{FirstServer: serverName, Pinned: true, ExtraTimeout: slowCallTimeout}, options, (*transport.Services).RepairHistory, request)
 	return err
 }
 
 // AcceptHistoryLoss records that history cannot be repaired, so that replicas no longer report it. It requires the operator role.
 func (c *Client) AcceptHistoryLoss(ctx context.Context, loss *fedfencev1.HistoryLoss, options ...CallOption) error {
 	request := &fedfencev1.AcceptHistoryLossRequest{RequestId: newRequestID(), Loss: loss}
-	_, err := callLedger(ctx, c, call{}, options, (*controlServices).AcceptHistoryLoss, request)
+	_, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).AcceptHistoryLoss, request)
 	return err
 }

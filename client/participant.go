@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -26,14 +27,16 @@ type Participant[F any] struct {
 	// AllStudies replaces Study. One check-in then serves every mandate that names the device,
 	// and the functions below that read data or train run concurrently for different studies.
 	AllStudies bool
-	// ReadField returns the values of one data field. It is called only for
-	// fields that the round asks for and the mandate permits.
-	ReadField func(name string) (F, error)
-	// ReadColumns, if set, replaces ReadField. It must read only the field's listed columns.
-	// Without it, the device skips every round once an amendment has removed a column, also under a new grant.
+	// ReadColumns returns the values of one data field that the mandate permits. It must read only the field's listed columns.
+	// In a private study it is also called before a session's first check-in. After its error, the device spends no budget.
 	ReadColumns func(protocol.Field) (F, error)
-	// IsEligible, if set, reports whether the device has records that meet the signed terms.
-	// It is called once per grant, before any check-in. Terms with criteria require it.
+	// ReadField can replace ReadColumns. It receives no columns, so the device skips every round of a study that has ever removed one.
+	ReadField func(name string) (F, error)
+	// CheckStudy, if set, returns an error if the Trainer lacks the study's code, or cannot read records that it loads itself. It precedes a session's
+	// first check-in and each charge of the budget, and must not depend on a model. With AllStudies, a private study needs it or CheckRound.
+	CheckStudy func(study uint32, terms *protocol.Terms) error
+	// IsEligible, if set, reports whether the device has records that meet the signed terms. Terms with criteria require it.
+	// It precedes any check-in, and its result holds for the whole grant. Without any record, return ErrNotReady to be asked again.
 	IsEligible func(*protocol.Terms) (bool, error)
 	// IsStudyEligible, if set, replaces IsEligible.
 	IsStudyEligible func(study uint32, terms *protocol.Terms) (bool, error)
@@ -54,6 +57,8 @@ type Participant[F any] struct {
 	DeclinesRound func(study uint32) bool
 	// CheckRound, if set, returns an error to skip a round that the device cannot serve with any data. The same conditions apply.
 	CheckRound func(*Selection) error
+	// RoundingSeed, unless it is 0, makes the random rounding of uploads reproducible, for simulations. It must differ between devices.
+	RoundingSeed uint64
 	// LinkingReadInterval is that of SessionConfig.
 	LinkingReadInterval time.Duration
 	// OnMandate, if set, receives each mandate when the participant first sees it.
@@ -70,11 +75,12 @@ type Outcome struct {
 	// Study is 0 if the error concerns the ledger or the device's storage. Mandate is the mandate's index.
 	Study, Mandate uint32
 	// IsStopped reports that a participant with AllStudies has stopped serving the study, for the reason in the error.
+	// Every participant reports ErrNotReady in this way.
 	IsStopped bool
 	// Round is 0 unless the device was selected. ParentVersion and QueryKind are then those of the round.
 	Round, ParentVersion uint64
 	QueryKind            string
-	// Upload is the signed update, or nil if none was sent.
+	// Upload is the update without a signature, or nil if none was sent.
 	Upload *protocol.Upload
 	// Uploaded reports that an aggregator accepted the update.
 	Uploaded bool
@@ -113,7 +119,7 @@ func (p *Participant[F]) Participate(ctx context.Context) (outcome Outcome, err 
 	isFinal := false
 	_, sessionErr := p.runSession(ctx, untilOutcome, func(latest Outcome, latestErr error) {
 		if !isFinal {
-			outcome, err, isFinal = latest, latestErr, !isRefusal(latestErr, protocol.CodeNoOpenRound)
+			outcome, err, isFinal = latest, latestErr, !transport.IsRefusal(latestErr, protocol.CodeNoOpenRound)
 		}
 	})
 	if !isFinal {

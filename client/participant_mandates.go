@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,13 +16,17 @@ type studyState struct {
 	// stopErr is the reason why the device does not serve the study. If retryTime is set, it holds only until then.
 	stopErr   error
 	retryTime time.Time
+	// isReady is set from a successful checkReadiness until the end of the session, or an ErrNotReady.
+	isReady bool
 	// trainerSlot has an element while the Trainer runs for a private study.
 	trainerSlot chan struct{}
 }
 
-// adoptMandates updates the session's memberships, and reports whether a study waits for its retryTime.
+func (s *studyState) awaitsReadiness() bool { return errors.Is(s.stopErr, ErrNotReady) }
+
+// adoptMandates updates the session's memberships, and returns the earliest retryTime of a study, if any.
 // A participant in one study gets the reason for which it must stop.
-func (s *participantSession[F]) adoptMandates(state PatientState) (needsRetry bool, err error) {
+func (s *participantSession[F]) adoptMandates(state PatientState) (retryTime time.Time, err error) {
 	var exhaustedPositions []uint64
 	s.session.updateSchedule(func(schedule *scheduleState) { exhaustedPositions = schedule.ExhaustedPositions })
 	var memberships []Membership
@@ -34,8 +39,11 @@ func (s *participantSession[F]) adoptMandates(state PatientState) (needsRetry bo
 			if membership.IsSkipped = s.SkipsStudy != nil && s.SkipsStudy(id); !membership.IsSkipped {
 				s.setStopError(study, s.checkMandate(study, slices.Contains(exhaustedPositions, mandate.Position)))
 			}
-			studies[id], needsRetry = study, needsRetry || !study.retryTime.IsZero()
-			membership.TermsHash, membership.IsFinished = s.copyStudyState(study).terms.currentHash, study.stopErr != nil
+			if studies[id] = study; !membership.IsSkipped && !study.retryTime.IsZero() && (retryTime.IsZero() || study.retryTime.Before(retryTime)) {
+				retryTime = study.retryTime
+			}
+			membership.IsSkipped, membership.IsFinished = membership.IsSkipped || study.awaitsReadiness(), study.stopErr != nil && !study.awaitsReadiness()
+			membership.TermsHash = s.copyStudyState(study).terms.currentHash
 		}
 		memberships = append(memberships, membership)
 	}
@@ -48,12 +56,12 @@ func (s *participantSession[F]) adoptMandates(state PatientState) (needsRetry bo
 	s.studies, s.memberships = studies, memberships
 	s.mutex.Unlock()
 	switch study := studies[s.Study]; {
-	case s.AllStudies:
-		return needsRetry, nil
+	case s.AllStudies || study != nil && study.awaitsReadiness() && s.mode != untilOutcome:
+		return retryTime, nil
 	case study == nil:
-		return false, ErrNoMandate
+		return time.Time{}, ErrNoMandate
 	default:
-		return false, study.stopErr
+		return time.Time{}, study.stopErr
 	}
 }
 
@@ -68,35 +76,58 @@ func (s *participantSession[F]) getStudyState(mandate Mandate) *studyState {
 		s.OnMandate(mandate)
 	}
 	if previous != nil {
-		return &studyState{mandate: mandate, terms: mandateTerms{fieldColumns: s.copyStudyState(previous).terms.fieldColumns}, trainerSlot: previous.trainerSlot}
+		return &studyState{mandate: mandate, trainerSlot: previous.trainerSlot}
 	}
 	return &studyState{mandate: mandate, trainerSlot: make(chan struct{}, 1)}
 }
 
-// copyStudyState is for the fields that a turn changes: terms and expiryTime.
+// copyStudyState is for the fields that a turn changes: terms, expiryTime and isReady.
 func (s *participantSession[F]) copyStudyState(study *studyState) studyState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return *study
 }
 
+// updateStudyState does nothing if another mandate has superseded this one.
+func (s *participantSession[F]) updateStudyState(mandate Mandate, update func(*studyState)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if study := s.studies[mandate.Grant.Study]; study != nil && study.mandate.Position == mandate.Position {
+		update(study)
+	}
+}
+
 func (s *participantSession[F]) checkMandate(study *studyState, isExhausted bool) error {
 	now, known := time.Now(), s.copyStudyState(study)
+	study.retryTime = time.Time{}
 	switch {
 	case isExhausted:
 		return ErrBudgetExhausted
 	case !known.expiryTime.IsZero() && !now.Before(known.expiryTime):
 		return ErrMandateExpired
-	case known.terms.isAdopted:
+	case known.isReady:
 		return nil
-	case s.AllStudies && now.Before(study.retryTime):
+	case (s.AllStudies || known.awaitsReadiness()) && now.Before(known.retryTime):
+		study.retryTime = known.retryTime
 		return study.stopErr
 	}
-	terms, err := s.adoptTerms(study.mandate, known.terms.fieldColumns)
+	var err error
+	if !known.terms.isAdopted {
+		known.terms, err = s.adoptTerms(study.mandate)
+	}
+	if err == nil {
+		err = s.checkReadiness(study.mandate, known.terms)
+	}
+	s.recordStatus(study.mandate, err, false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if study.terms, study.retryTime = terms, (time.Time{}); err != nil {
-		study.retryTime = now.Add(localRetryInterval)
+	if study.isReady = err == nil; !study.terms.isAdopted {
+		study.terms = known.terms
+	}
+	if errors.Is(err, ErrNotReady) {
+		study.retryTime = time.Now().Add(min(localRetryInterval, cmp.Or(convertMilliseconds(study.mandate.roundMs), defaultRoundDuration)))
+	} else if err != nil {
+		study.retryTime = time.Now().Add(localRetryInterval)
 	}
 	return err
 }
@@ -104,7 +135,7 @@ func (s *participantSession[F]) checkMandate(study *studyState, isExhausted bool
 // setStopError reports each new reason once.
 func (s *participantSession[F]) setStopError(study *studyState, err error) {
 	isNew := err != nil && (study.stopErr == nil || !errors.Is(err, ErrNoMandate) && err.Error() != study.stopErr.Error())
-	if study.stopErr = err; isNew && s.AllStudies {
+	if study.stopErr = err; isNew && (s.AllStudies || study.awaitsReadiness()) {
 		s.reportOutcome(Outcome{Study: study.mandate.Grant.Study, Mandate: study.mandate.Index, IsStopped: true}, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -41,9 +42,10 @@ type participantSession[F any] struct {
 	store   sessionStore
 	wakeup  chan struct{}
 	// tasks are the turns in progress and the sender of revocations.
-	tasks                 sync.WaitGroup
-	taskCount             atomic.Int32
-	isRevoking, isUnsaved atomic.Bool
+	tasks                       sync.WaitGroup
+	taskCount, runningReadCount atomic.Int32
+	isRevoking, isUnsaved       atomic.Bool
+	isReportingStatus           atomic.Bool
 	// hasOutcome ends the check-ins of untilOutcome.
 	hasOutcome             atomic.Bool
 	saveMutex, reportMutex sync.Mutex
@@ -83,8 +85,13 @@ func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOut
 		// The ledger has refused it, such as for the caller's quota.
 		next = now.Add(min(next.Sub(now), localRetryInterval))
 	}
+	for _, study := range s.studies {
+		if study.awaitsReadiness() && study.retryTime.Before(next) {
+			next = study.retryTime
+		}
+	}
 	s.isUnsaved.Store(true)
-	return getLaterTime(next, now), cmp.Or(err, s.saveState())
+	return getLaterTime(next, now), cmp.Or(err, s.saveState(true))
 }
 
 // pollState ends the turns of a mandate that another process has revoked, and wakes the loop.
@@ -123,9 +130,13 @@ func (s *participantSession[F]) openSession() {
 	}
 	s.session = s.Device.NewSession(config)
 	s.session.comesAtOnce = s.mode != untilCanceled
-	// With one study, the loop could return ErrNoMandate before a background read has reported ErrPairingMismatch.
-	if s.AllStudies {
+	if s.Patient.linked != nil {
 		s.session.startBackgroundRead = s.startBackgroundRead
+	}
+	for _, study := range s.studies {
+		if study.isReady = false; study.awaitsReadiness() {
+			study.retryTime = now
+		}
 	}
 }
 
@@ -133,7 +144,7 @@ func (s *participantSession[F]) runLoop() error {
 	var revocationTime time.Time
 	for s.ctx.Err() == nil {
 		// A task that ends after this line also wakes the loop.
-		isIdle := s.taskCount.Load() == 0
+		isIdle, isReading := s.taskCount.Load() == 0, s.runningReadCount.Load() > 0
 		state, changed, err := s.Patient.watchState()
 		if errors.Is(err, ErrDeviceUnlinked) {
 			s.finishRevocations()
@@ -151,9 +162,13 @@ func (s *participantSession[F]) runLoop() error {
 		if s.hasOutcome.Load() {
 			return nil
 		}
-		needsRetry, err := s.adoptMandates(state)
-		if err != nil {
-			return err
+		s.Patient.pruneSamples()
+		// A running read may still bring a new mandate, or end the session with ErrPairingMismatch.
+		retryTime, err := s.adoptMandates(state)
+		reportDelay, isReporting := s.startStatusReport()
+		isIdle = isIdle && !isReporting
+		if err != nil && !isReading {
+			return cmp.Or(context.Cause(s.ctx), err)
 		}
 		next, isInSession := s.session.GetNextTime(time.Now())
 		delay := time.Until(next)
@@ -164,15 +179,18 @@ func (s *participantSession[F]) runLoop() error {
 		if isIdle && (!isInSession || s.mode == untilIdle) {
 			return nil
 		}
-		s.reportError(s.saveState())
+		s.reportError(s.saveState(false))
 		if !isInSession {
 			delay = MandateReadInterval
 		}
-		if needsRetry || state.IsRevocationPending(protocol.AllStudies) {
+		if !retryTime.IsZero() {
+			delay = min(delay, time.Until(retryTime))
+		}
+		if state.IsRevocationPending(protocol.AllStudies) {
 			delay = min(delay, localRetryInterval)
 		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(min(delay, reportDelay)):
 		case <-changed:
 		case <-s.wakeup:
 		case <-s.ctx.Done():
@@ -215,7 +233,7 @@ func (s *participantSession[F]) finishRevocations() {
 	}
 }
 
-func (s *participantSession[F]) saveState() error {
+func (s *participantSession[F]) saveState(hasEnded bool) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	if !s.isUnsaved.Swap(false) {
@@ -226,7 +244,7 @@ func (s *participantSession[F]) saveState() error {
 		snapshot = *state
 		snapshot.Studies = slices.Clone(state.Studies)
 	})
-	return s.store.saveState(snapshot)
+	return s.store.saveState(snapshot, hasEnded)
 }
 
 func (s *participantSession[F]) reportOutcome(outcome Outcome, err error) {
@@ -258,8 +276,11 @@ func (s *participantSession[F]) ReadMandates(ctx context.Context, options ...Cal
 }
 
 // startBackgroundRead leaves adoptMandates to the loop, which the end of the task wakes.
+// Check-ins continue under the stored mandates, because an aggregator refuses one that has ended.
 func (s *participantSession[F]) startBackgroundRead(recordResult func(error)) {
+	s.runningReadCount.Add(1)
 	s.startTask(func() {
+		defer s.runningReadCount.Add(-1)
 		recordResult(s.syncMandates(s.ctx, MaxAttempts(mandateReadAttemptCount)))
 		s.isUnsaved.Store(true)
 	})
@@ -293,14 +314,14 @@ func (s *participantSession[F]) HandleScheduleChange() {
 
 func (s *participantSession[F]) HandleResult(result CheckInResult) {
 	s.isUnsaved.Store(true)
-	if s.mode == untilOutcome && !isRefusal(result.Err, protocol.CodeNoOpenRound) {
+	if s.mode == untilOutcome && !transport.IsRefusal(result.Err, protocol.CodeNoOpenRound) {
 		if s.hasOutcome.Store(true); result.Selection != nil {
 			// The upload must not start another turn.
 			result.Selection.session.Store(nil)
 		}
 	}
 	s.startTask(func() {
-		s.reportError(s.saveState())
+		s.reportError(s.saveState(false))
 		outcome := Outcome{Study: result.Study, Mandate: result.Mandate, CheckInAttempts: result.Attempts}
 		err := s.runTurn(result, &outcome)
 		s.session.updateSchedule(func(state *scheduleState) {

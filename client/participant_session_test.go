@@ -17,6 +17,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -32,8 +33,6 @@ type testPhone struct {
 	clockOffset           time.Duration
 	readCount             atomic.Int64
 	recordedSpending      atomic.Uint64
-	// spentSinceRestore is keyed by the request's counted_cluster_id.
-	spentSinceRestore map[string]uint64
 }
 
 func newTestPhone(t *testing.T) *testPhone {
@@ -50,7 +49,7 @@ func newTestPhone(t *testing.T) *testPhone {
 	return p
 }
 
-func (p *testPhone) listMandates(_ context.Context, request *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
+func (p *testPhone) listMandates(context.Context, *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	p.readCount.Add(1)
 	response := &fedfencev1.ListDeviceMandatesResponse{PatientKey: p.patientKey.PublicKey()}
 	for _, study := range p.portal.GetState().Studies {
@@ -58,7 +57,6 @@ func (p *testPhone) listMandates(_ context.Context, request *fedfencev1.ListDevi
 			if study.Grant != nil && p.mock.positions[study.Study] == study.Position {
 				response.Mandates = append(response.Mandates, &fedfencev1.DeviceMandate{
 					Grant: study.Grant, Position: study.Position, Spent: p.recordedSpending.Load(), SignedTerms: &fedfencev1.Terms{Document: p.mock.terms},
-					SpentSinceRestore: p.spentSinceRestore[string(request.GetCountedClusterId())],
 				})
 			}
 		})
@@ -79,7 +77,8 @@ func (p *testPhone) startProcess(train client.TrainerFunc[string]) (*client.Link
 	linked := c.NewLinkedPatient(p.pairing, p.deviceKey)
 	return linked, &client.Participant[string]{
 		Patient: linked.Patient, Device: c.NewDevice(p.deviceKey), AllStudies: true, Trainer: train,
-		ReadField: func(string) (string, error) { return "", nil },
+		CheckStudy: func(uint32, *protocol.Terms) error { return nil },
+		ReadField:  func(string) (string, error) { return "", nil },
 	}
 }
 
@@ -219,6 +218,7 @@ func TestUncoveredDeviceAtItsBudgetAsksTheLedgerOnce(t *testing.T) {
 
 // A model can train slowly on certain records only, and a round's counts have no noise.
 func TestPrivateCheckInsDoNotDependOnTrainingTime(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	t.Parallel()
 	p, _ := newPrivateParticipant(t, func(ctx context.Context, _ *client.TrainingTask[string]) (client.Update, error) {
 		<-ctx.Done()

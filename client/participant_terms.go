@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -19,35 +19,30 @@ type mandateTerms struct {
 	// signed is nil for a grant of format 1. current is signed, or else the terms of the latest assignment.
 	signed, current *protocol.Terms
 	currentHash     protocol.Hash
-	// fieldColumns has the columns of this and all earlier mandates for the study, unless the Participant has ReadColumns.
-	fieldColumns
+	removal         columnRemoval
 }
 
-// adoptTerms parses the signed terms and evaluates eligibility. columns are those of earlier mandates.
-func (p *Participant[F]) adoptTerms(mandate Mandate, columns fieldColumns) (mandateTerms, error) {
+// adoptTerms parses the signed terms and evaluates eligibility.
+func (p *Participant[F]) adoptTerms(mandate Mandate) (terms mandateTerms, err error) {
 	var signed *protocol.Terms
 	if mandate.Grant.HasTermsHash() {
-		var err error
 		if signed, err = protocol.ParseTerms(mandate.Terms); err != nil {
-			return mandateTerms{fieldColumns: columns}, fmt.Errorf("read the signed terms: %w", err)
+			return terms, MarkAppTooOld(fmt.Errorf("read the signed terms: %w", err))
 		}
-		if p.ReadColumns == nil {
-			columns, err = p.Patient.recordSignedColumns(mandate.Grant.Study, signed, columns, jsonfile.LockTimeout)
+		if err := p.Patient.checkSampleStore(signed); err != nil {
+			return terms, err
 		}
-		if err == nil {
-			err = p.checkEligibility(mandate, signed)
-		}
-		if err != nil {
-			return mandateTerms{fieldColumns: columns}, err
+		if err := p.checkEligibility(mandate, signed); err != nil {
+			return terms, err
 		}
 	}
-	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash, fieldColumns: columns}, nil
+	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}, nil
 }
 
 func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Terms) error {
 	if p.IsEligible == nil && p.IsStudyEligible == nil {
 		if len(signed.Criteria) > 0 {
-			return errors.New("terms have eligibility criteria, so the participant needs IsEligible")
+			return MarkAppTooOld(errors.New("terms have eligibility criteria, so the participant needs IsEligible"))
 		}
 		return nil
 	}
@@ -58,13 +53,26 @@ func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Term
 	return err
 }
 
+// Spending.EvaluatedGrant is the result of formatGrant, with or without codesSuffix.
+const codesSuffix = "/codes"
+
+func formatGrant(mandate Mandate) string {
+	return fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
+}
+
+// isIneligible reports whether the device has stored that decision for the mandate's grant. A device without any record stores none.
+func (p *Patient) isIneligible(mandate Mandate) bool {
+	stored, _ := p.getSpending(mandate.Grant.Study)
+	return !stored.IsEligible && strings.TrimSuffix(stored.EvaluatedGrant, codesSuffix) == formatGrant(mandate)
+}
+
 // decideEligibility stores its result. Otherwise the round in which a device joins or leaves
-// would reveal when its records changed. Without criteria, a device may still wait for its first record.
+// would reveal when its records changed. A device may still wait for its first record.
 func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Terms) (isEligible bool, err error) {
-	study, grant := mandate.Grant.Study, fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
+	study, grant := mandate.Grant.Study, formatGrant(mandate)
 	// A device of 1f132b5 has stored that no record has a quoted code, so that decision does not count.
 	if slices.ContainsFunc(signed.Criteria, func(c protocol.Criterion) bool { return c.GetComparedValue() != c.Value }) {
-		grant += "/codes"
+		grant += codesSuffix
 	}
 	if stored, err := p.Patient.getSpending(study); err != nil || stored.EvaluatedGrant == grant {
 		return stored.IsEligible, err
@@ -77,6 +85,12 @@ func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Ter
 	if err != nil || !isEligible && len(signed.Criteria) == 0 {
 		return false, err
 	}
+	if !isEligible {
+		if isEmpty, err := p.probeFields(p.listReadableFields(mandate, mandateTerms{current: signed})); err != nil || isEmpty {
+			return false, err
+		}
+	}
+	defer p.Patient.pruneSamples()
 	return isEligible, p.Patient.updateSpending(study, func(s *Spending) { s.EvaluatedGrant, s.IsEligible = grant, isEligible })
 }
 

@@ -61,6 +61,8 @@ func TestParticipateExposesOnlyRequestedFieldsAndClips(t *testing.T) {
 	require.True(t, outcome.Uploaded)
 	require.EqualValues(t, 7, outcome.Round)
 	require.Equal(t, []string{"ecg", "labels"}, p.readFields)
+	// The mock servers authenticate no connection, so they get a signed copy.
+	require.NoError(t, p.Device.SignUpload(outcome.Upload))
 	p.mock.runLocked(func() {
 		require.Equal(t, []protocol.Upload{*outcome.Upload}, p.mock.uploads)
 	})

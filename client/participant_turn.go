@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -43,7 +43,7 @@ func (s *participantSession[F]) runTurn(result CheckInResult, outcome *Outcome) 
 		}
 		cause := t.findRefusalCause(s.ctx, mandate, result)
 		if errors.Is(cause, ErrMandateExpired) {
-			s.recordExpiry(mandate)
+			s.updateStudyState(mandate, func(study *studyState) { study.expiryTime = time.Now() })
 		}
 		if cause != nil {
 			return fmt.Errorf("%w: %w", cause, err)
@@ -53,10 +53,14 @@ func (s *participantSession[F]) runTurn(result CheckInResult, outcome *Outcome) 
 	if s.DeclinesRound != nil && s.DeclinesRound(result.Study) {
 		return ErrDeclined
 	}
-	if err := s.completeColumns(ctx, &t, mandate); err != nil {
+	if err := s.checkRemovedColumns(ctx, &t, terms, selection.TermsVersion); err != nil {
 		return err
 	}
-	return t.contributeUpdate(ctx, selection, terms, outcome)
+	if err = t.contributeUpdate(ctx, selection, terms, outcome); errors.Is(err, ErrNotReady) {
+		s.updateStudyState(mandate, func(study *studyState) { study.isReady = false })
+	}
+	s.recordTurnStatus(mandate, outcome.Uploaded, err)
+	return err
 }
 
 // findRefusalCause asks the ledger after the few refusals that need a check. It returns why the device must stop, or nil.
@@ -71,7 +75,7 @@ func (t *turn[F]) findRefusalCause(ctx context.Context, mandate Mandate, result 
 		return nil
 	}
 	// After an error, a later refusal leads to another check.
-	response, _ := t.Patient.listDeviceMandates(ctx, t.Device.key, nil, []CallOption{MaxAttempts(mandateReadAttemptCount)})
+	response, _ := t.Patient.listDeviceMandates(ctx, t.Device.key, []CallOption{MaxAttempts(mandateReadAttemptCount)})
 	switch listed := findListedMandate(response, t.study); {
 	case response == nil:
 	case listed == nil && consent.IsExpired(mandate.Grant.ExpiryMs, response.GetCluster().GetTimeMs()):
@@ -93,14 +97,6 @@ func findListedMandate(response *fedfencev1.ListDeviceMandatesResponse, study ui
 		}
 	}
 	return nil
-}
-
-func (s *participantSession[F]) recordExpiry(mandate Mandate) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if study := s.studies[mandate.Grant.Study]; study != nil && study.mandate.Position == mandate.Position {
-		study.expiryTime = time.Now()
-	}
 }
 
 // startTurn returns the round's terms, after checking the assignment against the mandate.
@@ -131,6 +127,7 @@ func (t *turn[F]) checkCancellation(ctx context.Context) error {
 }
 
 func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, outcome *Outcome) error {
+	selection.roundingSeed = t.RoundingSeed
 	compute, err := t.chooseComputation(selection, terms)
 	if err != nil {
 		return err
@@ -146,14 +143,15 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	ctx, cancelAtDeadline := context.WithDeadline(ctx, t.deadline)
 	defer cancelAtDeadline()
 	if terms.Privacy.IsPrivate() {
-		var lateRead sync.WaitGroup
-		defer lateRead.Wait()
-		if err := t.chargeBudget(ctx, terms.Privacy, &lateRead); err != nil {
+		if err := t.chargeBudget(ctx, terms.Privacy); err != nil {
 			return err
 		}
 	}
 
 	upload, trainingErr := t.buildUpload(ctx, selection, terms, compute)
+	if upload == nil && terms.Privacy.IsPrivate() {
+		t.refundCharge(terms.Privacy)
+	}
 	if err := t.checkCancellation(ctx); err != nil {
 		return err
 	}
@@ -161,10 +159,7 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 		return trainingErr
 	}
 	upload.Payload = selection.CompactPayload(upload.Payload, upload.ScaleExponent)
-	if err := t.Device.SignUpload(upload); err != nil {
-		return err
-	}
-	checkAttempts := func(c *call) { c.checkAttempt = t.checkCancellation }
+	checkAttempts := func(c *transport.Call) { c.CheckAttempt = t.checkCancellation }
 	err = selection.Upload(ctx, upload, append(slices.Clip(t.CallOptions), checkAttempts, collectAttempts(&outcome.UploadAttempts))...)
 	outcome.Upload, outcome.Uploaded = upload, err == nil
 	if err == nil && trainingErr != nil {

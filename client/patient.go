@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
+	"github.com/vuong-health-commons/fedfence/client/samples"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -18,7 +20,7 @@ type Patient struct {
 	client *Client
 	id     protocol.PatientID
 	key    protocol.Signer
-	link   link
+	link   transport.Link
 	// keyGeneration and usesAuthorizedKey are those of state. They never change, and so need no lock.
 	keyGeneration     uint32
 	usesAuthorizedKey bool
@@ -27,13 +29,17 @@ type Patient struct {
 	// clockOffsetMs is ledger time minus local time, as of the last expired audit request.
 	clockOffsetMs       atomic.Int64
 	revocationCallCount atomic.Int32
+	validity            atomic.Pointer[cachedValidity]
+	samples             atomic.Pointer[samples.Store]
 
-	mutex    sync.Mutex
-	state    PatientState
-	save     func(PatientState) error
-	watchers []*mandateWatcher
-	changed  chan struct{}
-	store    PatientStore
+	mutex sync.Mutex
+	state PatientState
+	// stateCluster is the one whose IDs and positions state has.
+	stateCluster protocol.ClusterID
+	save         func(PatientState) error
+	watchers     []*mandateWatcher
+	changed      chan struct{}
+	store        PatientStore
 	// revocations, if set, keeps the RevocationRequests instead of store.
 	revocations *revocationDirectory
 	unsaved     unsavedChanges
@@ -47,7 +53,7 @@ type Patient struct {
 
 // NewPatient returns a patient who has key generation 1 and has signed nothing.
 func (c *Client) NewPatient(id protocol.PatientID, key protocol.Signer) *Patient {
-	return &Patient{client: c, id: id, key: key, keyGeneration: 1, state: PatientState{KeyGeneration: 1}}
+	return &Patient{client: c, id: id, key: key, keyGeneration: 1, stateCluster: c.Cluster().ID, state: PatientState{KeyGeneration: 1}}
 }
 
 // Sign returns payload with the signature of key.
@@ -63,17 +69,27 @@ func Sign(payload protocol.Payload, key protocol.Signer) (*fedfencev1.SignedPayl
 	return &fedfencev1.SignedPayload{Payload: data, Signature: signature}, nil
 }
 
-// signPayload is Sign with the patient's own key.
+// signPayload is Sign with the patient's own key. It adds the signature that linked devices of earlier releases verify.
 func (p *Patient) signPayload(payload protocol.Payload) (*fedfencev1.SignedPayload, error) {
 	signed, err := Sign(payload, p.key)
-	if err == nil && p.usesAuthorizedKey {
+	if err != nil {
+		return nil, err
+	}
+	if p.usesAuthorizedKey {
 		signed.SignerKey = p.key.PublicKey()
 	}
-	return signed, err
+	if earlier := protocol.RemoveValidity(payload); earlier != nil {
+		converted, err := Sign(earlier, p.key)
+		if err != nil {
+			return nil, err
+		}
+		signed.EarlierFormatSignature = converted.Signature
+	}
+	return signed, nil
 }
 
 func (p *Patient) newHeader() protocol.Header {
-	return protocol.Header{Cluster: p.client.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
+	return protocol.Header{Cluster: p.client.Cluster().ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
 }
 
 // Send commits a signed write of this patient and records its receipt. Sending
@@ -95,11 +111,11 @@ func (p *Patient) sendWrite(ctx context.Context, write *fedfencev1.SignedPayload
 	if err != nil {
 		return nil, err
 	}
+	if request, isFound := p.findOutboxRequest(payload); isFound {
+		return p.sendSignedRevocation(ctx, request, write, payload.GetHeader().Cluster, options)
+	}
 	receipt, err := p.commitWrite(ctx, write, options)
 	if GetRejection(err) != nil {
-		if revocation, ok := payload.(*protocol.Revocation); ok {
-			p.recordRejectedRevocation(revocation)
-		}
 		p.applyUpdate(func(state *PatientState) { state.recordRejection(write, payload) })
 	}
 	if err != nil {
@@ -111,13 +127,24 @@ func (p *Patient) sendWrite(ctx context.Context, write *fedfencev1.SignedPayload
 	return receipt, nil
 }
 
+func (p *Patient) commitPayload(ctx context.Context, payload protocol.Payload, options []CallOption) (*fedfencev1.Receipt, error) {
+	write, err := p.signPayload(payload)
+	if err != nil {
+		return nil, err
+	}
+	return p.commitWrite(ctx, write, options)
+}
+
 func (p *Patient) commitWrite(ctx context.Context, write *fedfencev1.SignedPayload, options []CallOption) (*fedfencev1.Receipt, error) {
 	call := p.newCall("Write")
-	call.isConsentWrite = true
-	response, err := callLedger(ctx, p.client, call, options, (*controlServices).Write, &fedfencev1.WriteRequest{Write: write})
+	call.IsConsentWrite = true
+	response, err := callLedger(ctx, p.client, call, options, (*transport.Services).Write, &fedfencev1.WriteRequest{Write: write})
+	if IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED) {
+		p.validity.Store(nil)
+	}
 	return response.GetReceipt(), err
 }
 
-func (p *Patient) newCall(operation string) call {
-	return call{operation: operation, link: p.client.selectLink(&p.link)}
+func (p *Patient) newCall(operation string) transport.Call {
+	return transport.Call{Operation: operation, Link: p.client.selectLink(&p.link)}
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,6 +22,8 @@ type GrantRequest struct {
 	DeviceKeys []protocol.PublicKey
 	// Terms are those that the patient read. A grant without them covers only a study from cluster version 1.
 	Terms StoredTerms
+	// Validity is for SignGrant, from FetchValidity. Without it the grant has format 2, and never expires. Grant sets it.
+	Validity protocol.Validity
 	// DecisionState is the result of GetState when the patient decided to grant. Set it
 	// if the program waits, such as for the ledger, between that decision and Grant.
 	DecisionState *PatientState
@@ -42,7 +43,7 @@ func NewGrantRequest(study *fedfencev1.Study, expiryMs int64, deviceKeys ...prot
 // position that the Patient knows for the study, so the ledger rejects it if
 // any other write has affected the study since.
 func (p *Patient) SignGrant(request GrantRequest) (*fedfencev1.SignedPayload, error) {
-	return p.signGrantAt(request, p.getDecisionState(request).getPosition(request.Study))
+	return p.signGrantAt(request, p.getDecisionState(request).getGrantPosition(request))
 }
 
 func (p *Patient) getDecisionState(request GrantRequest) PatientState {
@@ -54,7 +55,7 @@ func (p *Patient) getDecisionState(request GrantRequest) PatientState {
 
 func (p *Patient) signGrantAt(request GrantRequest, previousPosition uint64) (*fedfencev1.SignedPayload, error) {
 	write, err := p.signPayload(&protocol.Grant{
-		Header: p.newHeader(), Study: request.Study, PreviousPosition: previousPosition,
+		Header: p.newHeader().MarkNonce(request.Validity), Validity: request.Validity, Study: request.Study, PreviousPosition: previousPosition,
 		TermsHash: request.Terms.computeHash(), Scope: request.Scope, ExpiryMs: request.ExpiryMs, DeviceKeys: request.DeviceKeys,
 	})
 	if err != nil {
@@ -68,22 +69,21 @@ func (p *Patient) signGrantAt(request GrantRequest, previousPosition uint64) (*f
 	if err != nil {
 		return nil, err
 	}
-	p.recordGrantColumns(request)
 	return write, nil
 }
 
-// Grant signs and sends a grant. It first resends the revocations of the study that were pending when the
-// patient decided, so that none of them can end the new mandate. It never undoes a later revocation.
+// Grant signs and sends a grant. It first sends every pending revocation, so that none of them
+// can end the new mandate. It never undoes a later revocation.
 //
 // If the study has a later write, or one that this Patient did not sign, such as a revocation from another device,
 // Grant returns a RejectionError with reason GRANT_CONFLICT. Tell the patient, and set OverridePosition
 // or call AcceptConflict only if they still want to grant.
 func (p *Patient) Grant(ctx context.Context, request GrantRequest, options ...CallOption) (*fedfencev1.Receipt, error) {
 	decisionState := p.getDecisionState(request)
-	position, err := p.sendEarlierRevocations(ctx, request, decisionState, options)
+	position, err := p.prepareGrant(ctx, &request, decisionState, options)
 	if err != nil {
 		_ = p.saveState(revocationStorageTimeout) // err matters more.
-		return nil, fmt.Errorf("resend earlier revocation: %w", err)
+		return nil, err
 	}
 	receipt, err := p.sendGrantAt(ctx, request, position, options)
 	currentPosition := GetRejection(err).GetCurrentPosition()
@@ -101,41 +101,69 @@ func (p *Patient) Grant(ctx context.Context, request GrantRequest, options ...Ca
 			return p.sendGrantAt(ctx, request, currentPosition, options)
 		}
 	}
+	if position > 0 && len(p.client.Cluster().PreviousIDs) > 0 {
+		// The receipt of a resent revocation can precede a restore. The ledger accepts position 0 only if that restore is the last write.
+		return p.sendGrantAt(ctx, request, 0, options)
+	}
 	return nil, err
 }
 
 func (r GrantRequest) listPendingRevocations(state PatientState) []RevocationRequest {
-	return slices.DeleteFunc(state.listRevocations(), func(pending RevocationRequest) bool { return !pending.mayAffectStudy(r.Study, r.StudyName) })
+	return slices.DeleteFunc(state.listRevocations(), func(pending RevocationRequest) bool {
+		return !pending.isPending() || !pending.mayEndMandate(r.Study, r.StudyName, r.DeviceKeys)
+	})
 }
 
-// sendEarlierRevocations returns the position that the grant must name. An earlier revocation can commit after a later
-// one, from any device, and the ledger compares only the last position. So the audit must show no other in between.
-func (p *Patient) sendEarlierRevocations(ctx context.Context, request GrantRequest, decisionState PatientState, options []CallOption) (uint64, error) {
-	knownPosition := decisionState.getPosition(request.Study)
-	var nonces []protocol.ID
-	// A replica of an earlier release lists no nonces.
-	var receiptPositions []uint64
-	for _, earlier := range request.listPendingRevocations(decisionState) {
-		nonces = append(append(nonces, earlier.Nonce), earlier.ReplacedNonces...)
-		receipt, err := p.sendPendingRevocation(ctx, earlier, options)
-		if errors.Is(err, errNotPending) {
-			continue
-		}
+// prepareGrant empties the outbox, sets the Validity of request, and returns the position that the grant must name.
+func (p *Patient) prepareGrant(ctx context.Context, request *GrantRequest, decisionState PatientState, options []CallOption) (uint64, error) {
+	// Any call can reveal a successor cluster, which must get the acknowledged revocations too.
+	for isEmpty := false; !isEmpty; isEmpty = !p.GetState().IsRevocationPending(protocol.AllStudies) {
+		_, err := p.sendOutbox(ctx, options)
 		if err != nil {
+			return 0, fmt.Errorf("resend earlier revocation: %w", err)
+		}
+		if request.Validity, err = p.FetchValidity(ctx, options...); err != nil {
 			return 0, err
 		}
-		receiptPositions = append(receiptPositions, receipt.GetPosition())
 	}
-	if len(nonces) == 0 {
+	// These were in the outbox when the patient decided, and have been acknowledged since.
+	var receiptPositions []uint64
+	state := p.GetState()
+	for _, current := range state.RevocationRequests {
+		index := findRequest(decisionState.RevocationRequests, current.Nonce)
+		if index < 0 || current.needsSending() {
+			continue
+		}
+		if earlier := decisionState.RevocationRequests[index]; earlier.isPending() || *earlier.Answer != *current.Answer {
+			receiptPositions = append(receiptPositions, current.Answer.Position)
+		}
+	}
+	// The position falls only in a restore.
+	knownPosition := min(decisionState.getGrantPosition(*request), state.getGrantPosition(*request))
+	if len(receiptPositions) == 0 {
 		return knownPosition, nil
 	}
+	return p.advancePosition(ctx, *request, knownPosition, receiptPositions, options)
+}
+
+// getGrantPosition is getPosition that also counts the revocations that have only the study's name.
+func (s PatientState) getGrantPosition(request GrantRequest) uint64 {
+	s = s.clone()
+	s.storeStudyName(request.Study, request.StudyName)
+	s.applyAnswers()
+	return s.getPosition(request.Study)
+}
+
+// advancePosition moves knownPosition past the revocations at receiptPositions. An earlier revocation can commit after a later
+// one, from any device, and the ledger compares only the last position. So the audit must show no other in between.
+func (p *Patient) advancePosition(ctx context.Context, request GrantRequest, knownPosition uint64, receiptPositions []uint64, options []CallOption) (uint64, error) {
 	audit, err := p.fetchConsentHistory(ctx, options)
 	var earlierPosition uint64
 	var other *fedfencev1.AuditRevocation
 	for _, listed := range audit.GetRevocations() {
 		switch {
 		case listed.GetStudyId() != request.Study && listed.GetStudyId() != protocol.AllStudies:
-		case slices.Contains(receiptPositions, listed.GetPosition()), slices.ContainsFunc(nonces, func(nonce protocol.ID) bool { return bytes.Equal(nonce[:], listed.GetNonce()) }):
+		case slices.Contains(receiptPositions, listed.GetPosition()):
 			earlierPosition = max(earlierPosition, listed.GetPosition())
 		case listed.GetPosition() > other.GetPosition():
 			other = listed
@@ -149,17 +177,25 @@ func (p *Patient) sendEarlierRevocations(ctx context.Context, request GrantReque
 }
 
 func (p *Patient) sendGrantAt(ctx context.Context, request GrantRequest, previousPosition uint64, options []CallOption) (*fedfencev1.Receipt, error) {
-	if len(request.listPendingRevocations(p.GetState())) > 0 {
-		_ = p.saveState(revocationStorageTimeout) // The conflict matters more.
-		return nil, &RejectionError{&fedfencev1.Rejection{
-			Reason: fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT, Message: "the patient revoked the study after this grant began",
-		}}
-	}
-	write, err := p.signGrantAt(request, previousPosition)
-	if err != nil {
-		return nil, err
-	}
-	return p.Send(ctx, write, options...)
+	return sendUntilUnexpired(request.Validity, func(validity protocol.Validity) (*fedfencev1.Receipt, error) {
+		if len(request.listPendingRevocations(p.GetState())) > 0 {
+			_ = p.saveState(revocationStorageTimeout) // The conflict matters more.
+			return nil, &RejectionError{Rejection: &fedfencev1.Rejection{
+				Reason: fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT, Message: "the patient revoked the study after this grant began",
+			}}
+		}
+		if slices.ContainsFunc(p.GetState().listDeferredRemovals(), func(removal RevocationRequest) bool { return removal.mayEndMandate(0, "", request.DeviceKeys) }) {
+			return nil, &RejectionError{Rejection: &fedfencev1.Rejection{
+				Reason: fedfencev1.RejectionReason_REJECTION_REASON_DEVICE_REMOVED, Message: "the patient has removed a device that the grant names",
+			}}
+		}
+		request.Validity = validity
+		write, err := p.signGrantAt(request, previousPosition)
+		if err != nil {
+			return nil, err
+		}
+		return p.Send(ctx, write, options...)
+	})
 }
 
 // AcceptConflict lets the next grant for study override the write at

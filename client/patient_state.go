@@ -22,9 +22,9 @@ type PatientState struct {
 	// AllStudiesPosition is the position of the latest known write that ended all mandates.
 	AllStudiesPosition uint64         `json:"all_studies_position"`
 	Studies            []StudyConsent `json:"studies,omitempty"`
-	// Unacknowledged holds the signed writes that have no receipt, oldest first.
+	// Unacknowledged holds the signed grants that have no receipt, oldest first.
 	Unacknowledged []*fedfencev1.SignedPayload `json:"unacknowledged,omitempty"`
-	// RevocationRequests are the revocations that the ledger has not answered.
+	// RevocationRequests is the outbox.
 	RevocationRequests []RevocationRequest `json:"revocation_requests,omitempty"`
 	// StudyIDs maps the names of granted studies to their IDs.
 	StudyIDs map[string]uint32 `json:"study_ids,omitempty"`
@@ -60,7 +60,7 @@ func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, stat
 		return nil, errors.New("patient state has key_generation 0, expected at least 1")
 	}
 	patient := &Patient{client: c, id: id, key: key, keyGeneration: state.KeyGeneration, usesAuthorizedKey: state.UsesAuthorizedKey, state: state.clone()}
-	patient.state.bindRevocations(c.cluster.ID)
+	cluster := c.Cluster()
 	writes := slices.Clone(state.Unacknowledged)
 	for _, study := range state.Studies {
 		if study.Grant == nil {
@@ -72,13 +72,18 @@ func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, stat
 		writes = append(writes, study.Grant)
 	}
 	for _, write := range writes {
-		if _, err := patient.parseOwnWrite(write); err != nil {
+		payload, err := patient.parseOwnWrite(write)
+		if err != nil {
 			return nil, fmt.Errorf("patient state: %w", err)
+		}
+		if payload.GetHeader().Cluster != cluster.ID && !cluster.LogComplete {
+			patient.state.ResetAfterRestore()
 		}
 		if !key.PublicKey().Verify(write.GetPayload(), write.GetSignature()) {
 			return nil, errors.New("patient state holds a write that the patient's key did not sign")
 		}
 	}
+	patient.stateCluster, patient.state = cluster.ID, patient.combineState(patient.state, nil, nil)
 	return patient, nil
 }
 
@@ -135,6 +140,10 @@ func (p *Patient) applyReceipt(write *fedfencev1.SignedPayload, payload protocol
 	if position == 0 {
 		return errors.New("receipt has no position")
 	}
+	if request, isFound := p.findOutboxRequest(payload); isFound {
+		p.recordAnswer(request, receipt)
+		return nil
+	}
 	p.applyUpdate(func(state *PatientState) {
 		state.removeUnacknowledged(write)
 		switch payload := payload.(type) {
@@ -145,7 +154,6 @@ func (p *Patient) applyReceipt(write *fedfencev1.SignedPayload, payload protocol
 				state.removeUnacknowledged(outdated)
 			}
 		case *protocol.Revocation:
-			state.removeRevocation(payload.Nonce)
 			state.recordRevocation(payload.Study, position)
 		}
 	})
@@ -156,7 +164,6 @@ func (p *Patient) applyReceipt(write *fedfencev1.SignedPayload, payload protocol
 func (s *PatientState) recordRejection(write *fedfencev1.SignedPayload, payload protocol.Payload) {
 	s.removeUnacknowledged(write)
 	if revocation, ok := payload.(*protocol.Revocation); ok {
-		s.removeRevocation(revocation.Nonce)
 		for i, known := range s.Studies {
 			if revocation.Study == known.Study || revocation.Study == protocol.AllStudies {
 				s.Studies[i].Grant = nil
@@ -177,7 +184,7 @@ func (p *Patient) parseOwnWrite(write *fedfencev1.SignedPayload) (protocol.Paylo
 	if err != nil {
 		return nil, err
 	}
-	if header := payload.GetHeader(); header.Patient != p.id || header.Cluster != p.client.cluster.ID {
+	if header := payload.GetHeader(); header.Patient != p.id || !p.client.belongsToExchange(header.Cluster) {
 		return nil, errors.New("write names another patient or another cluster")
 	}
 	return payload, nil

@@ -27,14 +27,14 @@ type PatientStore interface {
 
 // PersistAt keeps the device's state beside path, instead of in Options.StateDirectory: the spent budget in
 // PATH.spent, the schedule and TLS tickets in PATH.session, and a linked patient's mandates in PATH.mandates. A patient
-// who is linked, or already has a PatientStore, keeps pending revocations in PATH.revocations. Call it before any other method.
+// who is linked, or already has a PatientStore, keeps the outbox in PATH.revocations. Call it before any other method.
 func (p *Patient) PersistAt(path string) {
 	p.statePath, p.statePathErr = jsonfile.ResolvePath(path), nil
 	if l := p.linked; l != nil {
-		p.store = mandatesStore{p.statePath + ".mandates", fmt.Sprintf("%s/%s/%s", p.client.cluster.ID, l.pairing.FormatCode(), l.deviceKey.PublicKey().Fingerprint())}
+		p.store = mandatesStore{p.statePath + ".mandates", l}
 	}
 	if p.store != nil {
-		p.revocations = &revocationDirectory{p.statePath + revocationsSuffix, p.id, p.client.cluster}
+		p.revocations = &revocationDirectory{p.statePath + revocationsSuffix, p.id, p.client}
 	}
 	p.restoreServers()
 }
@@ -74,12 +74,19 @@ func (p *Patient) isDurable() bool {
 
 type mandatesFile struct {
 	FormatVersion int `json:"format_version"`
-	// Patients has keys of the form CLUSTER_ID/PAIRING_CODE/DEVICE_KEY_FINGERPRINT, because a change of any ends all mandates.
+	// Patients has keys of the form CLUSTER_ID/PAIRING_CODE/DEVICE_KEY_FINGERPRINT, because a change of any can end all mandates.
 	Patients map[string]PatientState `json:"patients,omitempty"`
 }
 
 // mandatesStore is the PatientStore of a linked device. The ledger has its content, so a damaged file is discarded.
-type mandatesStore struct{ path, key string }
+type mandatesStore struct {
+	path  string
+	owner *LinkedPatient
+}
+
+func (s mandatesStore) formatKey() string {
+	return fmt.Sprintf("%s/%s/%s", s.owner.Patient.client.Cluster().ID, s.owner.pairing.FormatCode(), s.owner.deviceKey.PublicKey().Fingerprint())
+}
 
 func (s mandatesStore) readPatients() (patients map[string]PatientState, isDamaged bool, err error) {
 	var content mandatesFile
@@ -93,13 +100,13 @@ func (s mandatesStore) readPatients() (patients map[string]PatientState, isDamag
 
 func (s mandatesStore) hasState() bool {
 	patients, _, _ := s.readPatients()
-	_, isFound := patients[s.key]
+	_, isFound := patients[s.formatKey()]
 	return isFound
 }
 
 func (s mandatesStore) LoadState() (PatientState, error) {
 	patients, _, err := s.readPatients()
-	return patients[s.key], err
+	return patients[s.formatKey()], err
 }
 
 func (s mandatesStore) UpdateState(lockTimeout time.Duration, update func(*PatientState)) error {
@@ -108,9 +115,9 @@ func (s mandatesStore) UpdateState(lockTimeout time.Duration, update func(*Patie
 	}
 	content := mandatesFile{mandatesFormatVersion, map[string]PatientState{}}
 	return jsonfile.UpdateValueWithTimeout(lockTimeout, s.path, mandatesFormatVersion, &content, func() error {
-		state := content.Patients[s.key]
+		state := content.Patients[s.formatKey()]
 		update(&state)
-		content.Patients[s.key] = state
+		content.Patients[s.formatKey()] = state
 		return nil
 	})
 }

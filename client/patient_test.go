@@ -21,9 +21,13 @@ import (
 
 const grantConflict = fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT
 
-// failWrites makes every reply an error, after committing the write if commit is set.
+// failWrites makes every reply to a write an error, after committing the write if commit is set.
 func failWrites(mock *mockExchange, commit bool) {
 	mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path != fedfencev1connect.PatientServiceWriteProcedure {
+			next.ServeHTTP(writer, request)
+			return
+		}
 		if commit {
 			next.ServeHTTP(httptest.NewRecorder(), request)
 		}

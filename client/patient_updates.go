@@ -49,24 +49,39 @@ func (p *Patient) updateState(update func(*PatientState)) error {
 func (p *Patient) applyUpdate(update func(*PatientState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.followRestoreLocked()
 	if update(&p.state); p.store != nil || p.save != nil {
 		p.unsaved.updates = append(p.unsaved.updates, update)
 	}
 	p.announceChangeLocked()
 }
 
-// applyRequest is applyUpdate for a new request.
+// applyRequest is applyUpdate for a new or changed request of the outbox.
 func (p *Patient) applyRequest(request RevocationRequest) {
-	addRequest := func(state *PatientState) { state.RevocationRequests = mergeRequests(state.RevocationRequests, request) }
+	addRequest := func(state *PatientState) {
+		state.RevocationRequests = mergeRequests(state.RevocationRequests, request)
+		state.applyAnswers()
+	}
 	if p.revocations == nil {
 		p.applyUpdate(addRequest)
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.followRestoreLocked()
 	addRequest(&p.state)
 	p.unsaved.requests = append(p.unsaved.requests, request)
 	p.announceChangeLocked()
+}
+
+// followRestoreLocked adapts the state in memory once the client has learned of a successor cluster.
+func (p *Patient) followRestoreLocked() {
+	if cluster := p.client.Cluster(); cluster.ID != p.stateCluster {
+		p.state.FollowRestore(p.stateCluster, cluster)
+		p.state.bindRevocations(cluster.ID)
+		p.stateCluster = cluster.ID
+		p.announceChangeLocked()
+	}
 }
 
 func (p *Patient) announceChangeLocked() {
@@ -90,10 +105,9 @@ func (p *Patient) watchState() (PatientState, <-chan struct{}, error) {
 
 // reloadStateLocked adopts the changes of other processes. The state in memory replaces what cannot be read.
 func (p *Patient) reloadStateLocked() error {
-	if p.store == nil {
+	if p.followRestoreLocked(); p.store == nil {
 		return nil
 	}
-	// A request is removed after its answer is stored, so this order misses neither.
 	requests, damagedNonces, listErr := p.listStoredRequests()
 	for _, known := range p.state.RevocationRequests {
 		if listErr != nil || slices.Contains(damagedNonces, known.Nonce) {
@@ -115,7 +129,8 @@ func (p *Patient) reloadStateLocked() error {
 			return err
 		}
 	}
-	if err := errors.Join(listErr, loadErr, p.revocations.reportDamage(slices.DeleteFunc(damagedNonces, p.state.hasRevocation))); err != nil {
+	damagedNonces = slices.DeleteFunc(damagedNonces, func(nonce protocol.ID) bool { return findRequest(p.state.RevocationRequests, nonce) >= 0 })
+	if err := errors.Join(listErr, loadErr, p.revocations.reportDamage(damagedNonces)); err != nil {
 		return fmt.Errorf("load patient state: %w", err)
 	}
 	return nil
@@ -129,9 +144,9 @@ func (p *Patient) listStoredRequests() (requests []RevocationRequest, damagedNon
 }
 
 func (p *Patient) combineState(stored PatientState, requests []RevocationRequest, updates []func(*PatientState)) PatientState {
-	stored.RevocationRequests = mergeRequests(requests, stored.RevocationRequests...)
+	stored.RevocationRequests = mergeRequests(stored.RevocationRequests, requests...)
 	state := stored.clone()
-	state.bindRevocations(p.client.cluster.ID)
+	state.bindRevocations(p.client.Cluster().ID)
 	for _, update := range updates {
 		update(&state)
 	}
@@ -143,7 +158,6 @@ func (p *Patient) combineState(stored PatientState, requests []RevocationRequest
 func (p *Patient) saveState(lockTimeout time.Duration) error {
 	closeCount := p.client.closeCount.Load()
 	p.mutex.Lock()
-	// A later update could remove a request whose file is still being written.
 	updateCount, err := p.unsaved.savedCount+len(p.unsaved.updates), p.statePathErr
 	p.mutex.Unlock()
 	saveErr := p.saveRequests()
@@ -184,21 +198,16 @@ func (p *Patient) saveRequests() error {
 	p.mutex.Lock()
 	requests := p.unsaved.requests
 	p.mutex.Unlock()
-	for _, request := range requests {
-		if err := p.revocations.writeRequest(request); err != nil {
-			// A full disk still permits the removal of answered requests.
-			for _, unsaved := range requests {
-				if unsaved.IsAnswer {
-					err = errors.Join(err, p.revocations.removeFiles(unsaved.ReplacedNonces...))
-				}
-			}
-			return err
-		}
-		p.mutex.Lock()
-		p.unsaved.requests = p.unsaved.requests[1:]
-		p.mutex.Unlock()
+	var err error
+	for _, request := range mergeRequests(nil, requests...) {
+		err = errors.Join(err, p.revocations.writeRequest(request))
 	}
-	return nil
+	if err == nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.unsaved.requests = p.unsaved.requests[len(requests):]
+	}
+	return err
 }
 
 // saveUpdates stores the first updateCount updates of the Patient.
@@ -224,28 +233,26 @@ func (p *Patient) saveUpdates(updateCount int, lockTimeout time.Duration) (err e
 	return err
 }
 
+// storeUpdates also moves the requests that an earlier release kept in the state to the revocationDirectory.
 func (p *Patient) storeUpdates(updates []func(*PatientState), lockTimeout time.Duration) error {
-	var before, after []RevocationRequest
-	var finishedNonces []protocol.ID
 	var directoryErr error
 	err := p.store.UpdateState(lockTimeout, func(stored *PatientState) {
-		var damagedNonces []protocol.ID
-		if before, damagedNonces, directoryErr = p.listStoredRequests(); directoryErr != nil {
+		var listed []RevocationRequest
+		if listed, _, directoryErr = p.listStoredRequests(); directoryErr != nil {
 			return
 		}
-		state := p.combineState(*stored, before, updates)
-		// A damaged file is removed with its signed write, or with the request that replaces it.
-		finishedNonces = slices.DeleteFunc(damagedNonces, func(nonce protocol.ID) bool { return !stored.hasRevocation(nonce) || state.hasRevocation(nonce) })
+		state := p.combineState(*stored, listed, updates)
 		if p.revocations != nil {
-			after, state.RevocationRequests = state.RevocationRequests, nil
-			directoryErr = p.revocations.writeChangedRequests(before, after)
+			for _, request := range state.RevocationRequests {
+				if findRequest(listed, request.Nonce) < 0 {
+					directoryErr = errors.Join(directoryErr, p.revocations.writeRequest(request))
+				}
+			}
+			state.RevocationRequests = nil
 		}
 		if directoryErr == nil {
 			*stored = state
 		}
 	})
-	if err = cmp.Or(err, directoryErr); err != nil || p.revocations == nil {
-		return err
-	}
-	return errors.Join(p.revocations.removeFiles(finishedNonces...), p.revocations.removeFinishedRequests(before, after))
+	return cmp.Or(err, directoryErr)
 }

@@ -15,21 +15,35 @@ var ErrUnsupportedQuery = errors.New("device cannot answer the round's query")
 
 // chooseComputation decides without patient data, so a device that declines reveals nothing and spends no budget.
 func (p *Participant[F]) chooseComputation(selection *Selection, terms *protocol.Terms) (computation[F], error) {
-	if selection.QueryKind == "" {
+	definition, err := selection.parseQuery()
+	if err != nil {
+		return nil, err
+	}
+	return p.newComputation(selection, definition, terms)
+}
+
+// parseQuery returns nil in a training round.
+func (s *Selection) parseQuery() (definition query.Definition, err error) {
+	if s.QueryKind != "" {
+		if definition, err = query.ParseDefinition(s.QueryKind, s.QueryDefinition, int(s.ParameterCount)); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnsupportedQuery, err)
+		}
+	}
+	return definition, nil
+}
+
+func (p *Participant[F]) newComputation(selection *Selection, definition query.Definition, terms *protocol.Terms) (computation[F], error) {
+	if definition == nil {
 		return newTraining(p.Trainer, selection), nil
 	}
-	definition, err := query.ParseDefinition(selection.QueryKind, selection.QueryDefinition, int(selection.ParameterCount))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnsupportedQuery, err)
+	if err := query.CheckSignedColumns(definition, terms); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotPermitted, err)
 	}
-	if statistics, ok := definition.(*query.Statistics); ok && p.ReadRecords != nil {
-		if err := statistics.CheckSignedColumns(terms); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotPermitted, err)
-		}
-		return newStatistics(p.ReadRecords, selection, statistics), nil
+	if recorded, ok := definition.(query.RecordDefinition); ok && p.ReadRecords != nil {
+		return newRecordQuery(p.ReadRecords, selection, recorded), nil
 	}
-	if evaluation, ok := definition.(*query.Evaluation); ok && p.EvaluateModel != nil {
-		return newEvaluation(p.EvaluateModel, selection, evaluation), nil
+	if scored, ok := definition.(query.ScoreDefinition); ok && p.EvaluateModel != nil && (p.ReadRecords != nil || scored.GetKind() != query.KindSubgroups) {
+		return p.newEvaluation(selection, scored), nil
 	}
 	return nil, fmt.Errorf("%w: it is of kind %s, and the participant lacks ReadRecords or EvaluateModel", ErrUnsupportedQuery, selection.QueryKind)
 }
@@ -41,23 +55,42 @@ type RecordReader[F any] func(ctx context.Context, task *TrainingTask[F], column
 // ModelEvaluator scores the task's model on the eligible records that training does not read.
 type ModelEvaluator[F any] func(ctx context.Context, task *TrainingTask[F]) (query.Scores, error)
 
-func newStatistics[F any](readRecords RecordReader[F], selection *Selection, statistics *query.Statistics) computation[F] {
+func (r RecordReader[F]) readCells(ctx context.Context, task *TrainingTask[F], columns []string) (map[string][]string, error) {
+	cells, err := r(ctx, task, columns)
+	if err == nil {
+		cells, err = query.ClearMissingCells(cells, task.Declarations)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read records: %w", err)
+	}
+	return cells, nil
+}
+
+func newRecordQuery[F any](reader RecordReader[F], selection *Selection, definition query.RecordDefinition) computation[F] {
 	return func(ctx context.Context, task *TrainingTask[F], _ *tensor.Model) (*protocol.Upload, error) {
-		cells, err := readRecords(ctx, task, statistics.ListColumnNames())
+		cells, err := reader.readCells(ctx, task, definition.ListColumnNames())
 		if err != nil {
-			return nil, fmt.Errorf("read records: %w", err)
+			return nil, err
 		}
-		return encodeAnswer(selection, statistics.ComputeValues, cells)
+		return encodeAnswer(selection, definition.ComputeValues, cells)
 	}
 }
 
-func newEvaluation[F any](evaluateModel ModelEvaluator[F], selection *Selection, evaluation *query.Evaluation) computation[F] {
+func (p *Participant[F]) newEvaluation(selection *Selection, definition query.ScoreDefinition) computation[F] {
+	evaluateModel, reader := p.EvaluateModel, p.ReadRecords
 	return func(ctx context.Context, task *TrainingTask[F], _ *tensor.Model) (*protocol.Upload, error) {
 		scores, err := evaluateModel(ctx, task)
 		if err != nil {
 			return nil, fmt.Errorf("evaluate: %w", err)
 		}
-		return encodeAnswer(selection, evaluation.ComputeValues, scores)
+		if grouped, isGrouped := definition.(*query.Subgroups); isGrouped && scores.SplitByColumn == nil {
+			cells, err := reader.readCells(ctx, task, grouped.ListColumnNames())
+			if err != nil {
+				return nil, err
+			}
+			scores = grouped.AssignScores(scores, cells[grouped.By.Name])
+		}
+		return encodeAnswer(selection, definition.ComputeValues, scores)
 	}
 }
 
@@ -66,7 +99,7 @@ func encodeAnswer[Input any](selection *Selection, computeValues func(Input) ([]
 	if err != nil {
 		return nil, err
 	}
-	payload, err := tensor.EncodeQueryValues(values, selection.Charge > 0)
+	payload, err := selection.newRounder(encodingPass).EncodeQueryValues(values, selection.Charge > 0)
 	if err != nil {
 		return nil, err
 	}

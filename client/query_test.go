@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -22,6 +23,12 @@ func TestDeviceDeclinesAQueryBeforeItReadsOrSpends(t *testing.T) {
 		"unknown key":     {query.KindStatistics, `{"columns": [{"name": "lead_1", "max": 1, "log": true}]}`, client.ErrUnsupportedQuery},
 		"wrong length":    {query.KindStatistics, `{"columns": [{"name": "lead_1", "max": 1, "bins": 1}]}`, client.ErrUnsupportedQuery},
 		"unsigned column": {query.KindStatistics, `{"columns": [{"name": "hiv_status", "max": 1}]}`, client.ErrNotPermitted},
+		"unsigned time": {
+			query.KindSurvival, `{"time": "hiv_days", "intervals": [1], "outcome": {"name": "lead_1", "categories": ["0", "1"]}}`, client.ErrNotPermitted,
+		},
+		"unsigned predictor": {query.KindRegression, `{"outcome": {"name": "lead_1", "categories": ["0", "1"]}, "max_records": 1, "start": [0, 0],
+			"predictors": [{"name": "hiv_status", "centers": [0], "scales": [1]}], "score_gain": 1, "information_gain": 1}`, client.ErrNotPermitted},
+		"unsigned group": {query.KindSubgroups, `{"by": {"name": "hiv_status", "cut_points": [1]}, "evaluation": {"metrics": [{"name": "a", "max": 1}]}}`, client.ErrNotPermitted},
 		"no evaluator": {
 			query.KindEvaluation, `{"metrics": [{"name": "a", "max": 1}, {"name": "b", "max": 1}], "classes": ["c"]}`, client.ErrUnsupportedQuery,
 		},
@@ -39,8 +46,9 @@ func TestDeviceDeclinesAQueryBeforeItReadsOrSpends(t *testing.T) {
 				hasRead = true
 				return map[string][]string{"lead_1": {"1"}}, nil
 			}
+			valueCount := cmp.Or(map[string]uint32{query.KindSurvival: 3, query.KindRegression: 7, query.KindSubgroups: 10}[test.kind], 4)
 			p.mock.runLocked(func() {
-				p.mock.task.QueryKind, p.mock.task.QueryDefinition, p.mock.task.ParameterCount = test.kind, []byte(test.definition), 4
+				p.mock.task.QueryKind, p.mock.task.QueryDefinition, p.mock.task.ParameterCount = test.kind, []byte(test.definition), valueCount
 			})
 			outcome, err := p.Participate(t.Context())
 			require.ErrorIs(t, err, test.expected)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -35,22 +36,25 @@ func (c *Client) CloseAccount(ctx context.Context, id protocol.PatientID, option
 		return nil, err
 	}
 	if version := info.GetClusterVersion(); version < 2 {
-		return nil, &RejectionError{&fedfencev1.Rejection{
+		return nil, &RejectionError{Rejection: &fedfencev1.Rejection{
 			Reason: fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION, Message: fmt.Sprintf("the cluster version is %d, and a closure needs 2: upgrade every replica", version),
 		}}
 	}
-	return c.revokePatient(ctx, &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:], ClosesAccount: true}, options)
+	request := &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:], ClosesAccount: true}
+	return sendWithValidity(info, request, func(copied *fedfencev1.RevokePatientRequest) (*fedfencev1.Receipt, error) {
+		return c.revokePatient(ctx, copied, options)
+	})
 }
 
 func (c *Client) revokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest, options []CallOption) (*fedfencev1.Receipt, error) {
-	response, err := callLedger(ctx, c, call{isConsentWrite: true}, options, (*controlServices).RevokePatient, request)
+	response, err := callLedger(ctx, c, transport.Call{IsConsentWrite: true}, options, (*transport.Services).RevokePatient, request)
 	return response.GetReceipt(), err
 }
 
 // RotatePatientKey replaces a patient's key and ends all mandates. It requires the registrar role.
 func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RotatePatientKeyResponse, error) {
 	request := &fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: id[:], PublicKey: key}
-	return callLedger(ctx, c, call{isConsentWrite: true}, options, (*controlServices).RotatePatientKey, request)
+	return callCommand(ctx, c, transport.Call{IsConsentWrite: true}, options, (*transport.Services).RotatePatientKey, request)
 }
 
 // DisablePatientKey ends all mandates, and disables the patient's keys, recovery codes and unused enrollment codes.
@@ -67,6 +71,13 @@ func (c *Client) ReservePatientID(ctx context.Context, id protocol.PatientID, op
 		return err
 	}
 	return nil
+}
+
+// ReconcileAccounts states that the caller has repeated the key replacements and closures that a restore lost.
+// It returns the names of the registrars for whom grants still wait. It requires the registrar role.
+func (c *Client) ReconcileAccounts(ctx context.Context, options ...CallOption) ([]string, error) {
+	response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ReconcileAccounts, &fedfencev1.ReconcileAccountsRequest{RequestId: newRequestID()})
+	return response.GetRemainingRegistrars(), err
 }
 
 // newRequestID returns the ID that makes all attempts of one call the same command.

@@ -11,6 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // RelayJSON sends a unary Connect request in JSON to the ledger replicas, with
@@ -22,7 +24,7 @@ func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (
 }
 
 // relayJSON sends every attempt to onlyServer, unless that is nil.
-func (c *Client) relayJSON(ctx context.Context, procedure string, body []byte, onlyServer *server) (statusCode int, responseBody []byte, err error) {
+func (c *Client) relayJSON(ctx context.Context, procedure string, body []byte, onlyServer *transport.Server) (statusCode int, responseBody []byte, err error) {
 	type finalResponse struct {
 		statusCode int
 		body       []byte
@@ -30,18 +32,19 @@ func (c *Client) relayJSON(ctx context.Context, procedure string, body []byte, o
 	// The attempts of a consent write overlap.
 	var result atomic.Pointer[finalResponse]
 	isConsentWrite := procedure == fedfencev1connect.PatientServiceWriteProcedure
-	err = c.retryCall(ctx, call{operation: procedure, isConsentWrite: isConsentWrite, onlyServer: onlyServer}, nil, func(attempt *attemptContext) error {
-		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.server.Address+procedure, bytes.NewReader(body))
+	err = c.transport.RetryCall(ctx, transport.Call{Operation: procedure, IsConsentWrite: isConsentWrite, OnlyServer: onlyServer}, nil, func(attempt *transport.AttemptContext) error {
+		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.Server.Address+procedure, bytes.NewReader(body))
 		if err != nil {
-			return finalError{err}
+			return transport.MarkFinal(err)
 		}
 		request.Header.Set("Content-Type", "application/json")
-		response, err := controlHTTPClient{c}.Do(request)
+		request.Header.Set(protocol.TermsFormatHeader, "2")
+		response, err := c.transport.Do(request)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
-		received, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+		received, err := io.ReadAll(io.LimitReader(response.Body, transport.MaxResponseBytes))
 		switch final := (&finalResponse{response.StatusCode, received}); {
 		case err != nil:
 			return err

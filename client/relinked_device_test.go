@@ -17,7 +17,7 @@ import (
 )
 
 func writeDeviceFile(path string, key *protocol.PrivateKey, pairing protocol.Pairing) error {
-	return jsonfile.WriteValue(path, identity.Device{FormatVersion: 1, DeviceKey: identity.Key{PrivateKey: key}, Pairing: &pairing, RecordsColumns: true}, 0o600)
+	return jsonfile.WriteValue(path, identity.Device{FormatVersion: 1, DeviceKey: identity.Key{PrivateKey: key}, Pairing: &pairing}, 0o600)
 }
 
 // openDeviceFile creates a device file whose patient has a mandate for mockStudy.

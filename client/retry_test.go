@@ -76,16 +76,22 @@ func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
 	// The servers either stay silent, or shed each connection after 400 ms.
 	for closeDelay, maxDialCount := range map[time.Duration]int64{time.Hour: 25, 400 * time.Millisecond: 400} {
 		synctest.Test(t, func(t *testing.T) {
-			var dialCount, openCount atomic.Int64
-			c, err := client.New(cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+			var dialCount, openCount, probeCount atomic.Int64
+			callDeadline := time.Now().Add(10 * time.Minute)
+			c, err := client.New(cluster, client.Options{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				dialCount.Add(1)
-				assert.LessOrEqual(t, openCount.Add(1), int64(3))
+				// Only a probe has a deadline before that of the call. It is no attempt, and none follows an unanswered one.
+				if deadline, _ := ctx.Deadline(); deadline.Before(callDeadline) {
+					assert.EqualValues(t, 1, probeCount.Add(1))
+				} else {
+					assert.LessOrEqual(t, openCount.Add(1), int64(3))
+				}
 				local, remote := net.Pipe()
 				time.AfterFunc(closeDelay, func() { _ = remote.Close() })
 				return local, nil
 			}, Observer: func(client.Attempt) { openCount.Add(-1) }})
 			require.NoError(t, err)
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			ctx, cancel := context.WithDeadline(t.Context(), callDeadline)
 			defer cancel()
 			_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
 			require.Error(t, err)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
@@ -23,15 +24,20 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// listDialTimes returns the virtual times at which a write that never succeeds dials, within duration.
+// listDialTimes returns the virtual times at which a write that never succeeds dials a replica, within duration.
 func listDialTimes(t *testing.T, duration time.Duration, dial func(context.Context) (net.Conn, error)) (dialTimes []time.Duration) {
 	cluster := startMockExchange(t).cluster
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
-		startTime := time.Now()
-		c, err := client.New(cluster, client.Options{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		startTime, searchCounts := time.Now(), map[string]int{}
+		c, err := client.New(cluster, client.Options{Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
 			mutex.Lock()
-			dialTimes = append(dialTimes, time.Since(startTime))
+			if slices.ContainsFunc(cluster.Ledgers, func(server protocol.Server) bool { return server.Address == address }) {
+				dialTimes = append(dialTimes, time.Since(startTime))
+			} else {
+				searchCounts[address]++
+				assert.LessOrEqual(t, searchCounts[address], 5+int(time.Since(startTime).Minutes()), "searches for a successor slow down to one a minute")
+			}
 			mutex.Unlock()
 			return dial(ctx)
 		}})
@@ -50,7 +56,7 @@ func TestQueuedWriteOpensNoConnectionBeyondAMajority(t *testing.T) {
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
 		return local, nil
 	})
-	require.Equal(t, []time.Duration{0, 750 * time.Millisecond}, dialTimes)
+	require.Equal(t, []time.Duration{0, 20 * time.Millisecond}, dialTimes)
 }
 
 func TestOldWriteRetriesEveryOneToTwoSeconds(t *testing.T) {

@@ -1,28 +1,43 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// RevocationRequest is a patient's decision to revoke, until the ledger has answered it. Every
-// write for it has its Nonce, so any process can sign it again, also for a restored cluster.
+// RevocationRequest is an entry of the patient's outbox: a decision to revoke, or to remove a device. No entry is
+// replaced or deleted. The ledger identifies it by its Nonce, also after a restore, so any process may send it again.
 type RevocationRequest struct {
 	Nonce protocol.ID `json:"nonce"`
+	// KeyGeneration is 0 in a request of an earlier release, which has that of the PatientState.
+	KeyGeneration uint32 `json:"key_generation,omitempty"`
 	// Cluster is the one whose IDs and positions Study and Mandates have.
 	Cluster protocol.ClusterID `json:"cluster_id"`
 	// Study is 0 for all studies, or if only StudyName is known.
 	Study     uint32 `json:"study"`
 	StudyName string `json:"study_name,omitempty"`
-	// ReplacedNonces are those of the earlier pending requests that this one covers. They are not sent again.
-	ReplacedNonces []protocol.ID `json:"replaced_nonces,omitempty"`
-	// Mandates are those that a linked device has found for the request.
+	// DeviceKey selects the removal of that device.
+	DeviceKey []byte `json:"device_key,omitempty"`
+	// Mandates are those that a linked device has found for the request, or that a rejected request stopped.
 	Mandates []RevokedMandate `json:"mandates,omitempty"`
-	// IsAnswer marks an entry that is never sent. It records, without a lock, that
-	// the ledger has answered the requests of ReplacedNonces, and that Mandates have ended.
-	IsAnswer bool `json:"is_answer,omitempty"`
+	// Answer is nil while the request is pending.
+	Answer *RevocationAnswer `json:"answer,omitempty"`
+	// IsDeferred marks a removal that a ledger below cluster version 4 has answered. It is sent with each later grant or revocation.
+	IsDeferred bool `json:"is_deferred,omitempty"`
+	// ReplacedNonces and IsAnswer are only read from the state of release 1716145b.
+	// The requests of ReplacedNonces, and a request with IsAnswer, are never sent.
+	ReplacedNonces []protocol.ID `json:"replaced_nonces,omitempty"`
+	IsAnswer       bool          `json:"is_answer,omitempty"`
+}
+
+// RevocationAnswer is the ledger's final answer to a RevocationRequest.
+type RevocationAnswer struct {
+	Cluster protocol.ClusterID `json:"cluster_id"`
+	// Position is that of the receipt. It is 0 after a rejection, and for a linked device.
+	Position uint64 `json:"position"`
 }
 
 // RevokedMandate is what a device revocation names.
@@ -33,105 +48,153 @@ type RevokedMandate struct {
 }
 
 func (r RevocationRequest) isForAllStudies() bool {
-	return r.Study == protocol.AllStudies && r.StudyName == ""
+	return r.Study == protocol.AllStudies && r.StudyName == "" && r.DeviceKey == nil
 }
 
 func (r RevocationRequest) needsLookup() bool { return r.Study == 0 && r.StudyName != "" }
 
-// mayAffectStudy returns true in doubt: for a request with only a name, if name is unknown.
-func (r RevocationRequest) mayAffectStudy(study uint32, name string) bool {
-	if r.needsLookup() {
+func (r RevocationRequest) isPending() bool { return r.Answer == nil }
+
+// needsSending is also true of a request that only a replaced cluster has acknowledged.
+func (r RevocationRequest) needsSending() bool {
+	return r.isPending() || r.Answer.Position > 0 && r.Answer.Cluster != r.Cluster
+}
+
+// mayEndMandate returns true in doubt: for a request with only a name, if name is unknown.
+func (r RevocationRequest) mayEndMandate(study uint32, name string, deviceKeys []protocol.PublicKey) bool {
+	switch {
+	case r.DeviceKey != nil:
+		return (&protocol.Grant{DeviceKeys: deviceKeys}).NamesDevice(r.DeviceKey)
+	case r.needsLookup():
 		return name == "" || name == r.StudyName
 	}
 	return r.isForAllStudies() || r.Study == study
 }
 
-func (r RevocationRequest) coversRequest(other RevocationRequest) bool {
-	return r.isForAllStudies() || r.Study != 0 && r.Study == other.Study || r.StudyName != "" && r.StudyName == other.StudyName
-}
-
 // IsRevocationPending reports whether the ledger has yet to answer a revocation that affects
-// study. For protocol.AllStudies, it reports whether any revocation is pending.
+// study. For protocol.AllStudies, it reports whether any request of the outbox must be sent.
 func (s PatientState) IsRevocationPending(study uint32) bool {
 	return slices.ContainsFunc(s.listRevocations(), func(request RevocationRequest) bool {
-		return study == protocol.AllStudies || request.mayAffectStudy(study, s.findStudyName(study))
+		return study == protocol.AllStudies || request.isPending() && s.mayEndMandate(request, study)
 	})
 }
 
-// listRevocations returns the pending requests that no other replaces. Earlier releases stored only signed writes.
-func (s PatientState) listRevocations() []RevocationRequest {
-	requests := slices.Clone(s.RevocationRequests)
-	for _, write := range s.Unacknowledged {
-		if signed, ok := parseStoredWrite(write).(*protocol.Revocation); ok {
-			requests = mergeRequests(requests, RevocationRequest{Nonce: signed.Nonce, Cluster: signed.Cluster, Study: signed.Study, StudyName: s.findStudyName(signed.Study)})
+func (s PatientState) mayEndMandate(request RevocationRequest, study uint32) bool {
+	var deviceKeys []protocol.PublicKey
+	if index := s.findStudy(study); index >= 0 && request.DeviceKey != nil {
+		if grant, ok := parseStoredWrite(s.Studies[index].Grant).(*protocol.Grant); ok {
+			deviceKeys = grant.DeviceKeys
 		}
 	}
-	return slices.DeleteFunc(requests, func(request RevocationRequest) bool {
-		return request.IsAnswer || slices.ContainsFunc(s.RevocationRequests, func(later RevocationRequest) bool { return slices.Contains(later.ReplacedNonces, request.Nonce) })
-	})
+	return request.mayEndMandate(study, s.findStudyName(study), deviceKeys)
+}
+
+// listRevocations returns the requests that must be sent.
+func (s PatientState) listRevocations() (requests []RevocationRequest) {
+	for _, request := range s.RevocationRequests {
+		if request.needsSending() && !request.IsAnswer &&
+			!slices.ContainsFunc(s.RevocationRequests, func(later RevocationRequest) bool { return slices.Contains(later.ReplacedNonces, request.Nonce) }) {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+func (s PatientState) listDeferredRemovals() []RevocationRequest {
+	return slices.DeleteFunc(slices.Clone(s.RevocationRequests), func(request RevocationRequest) bool { return !request.IsDeferred })
+}
+
+// isAnswered reports whether the outbox has an answer to the request with nonce.
+func (s PatientState) isAnswered(nonce protocol.ID) bool {
+	index := findRequest(s.RevocationRequests, nonce)
+	return index >= 0 && !s.RevocationRequests[index].isPending()
 }
 
 func findRequest(requests []RevocationRequest, nonce protocol.ID) int {
 	return slices.IndexFunc(requests, func(request RevocationRequest) bool { return request.Nonce == nonce })
 }
 
-// mergeRequests appends those of added whose nonces are new.
-func mergeRequests(requests []RevocationRequest, added ...RevocationRequest) []RevocationRequest {
-	for _, request := range added {
-		if findRequest(requests, request.Nonce) < 0 {
-			requests = append(slices.Clip(requests), request)
+// mergeRequests returns a copy of requests with each of changed, unless that would undo an answer.
+func mergeRequests(requests []RevocationRequest, changed ...RevocationRequest) []RevocationRequest {
+	requests = slices.Clone(requests)
+	for _, request := range changed {
+		if index := findRequest(requests, request.Nonce); index < 0 {
+			requests = append(requests, request)
+		} else if requests[index].isPending() || !request.isPending() {
+			requests[index] = request
 		}
 	}
 	return requests
 }
 
-// removeRevocation removes a request, those that it replaces, and their signed writes.
-func (s *PatientState) removeRevocation(nonce protocol.ID) {
-	nonces := []protocol.ID{nonce}
-	if index := findRequest(s.RevocationRequests, nonce); index >= 0 {
-		nonces = append(nonces, s.RevocationRequests[index].ReplacedNonces...)
-	}
-	s.RevocationRequests = slices.DeleteFunc(s.RevocationRequests, func(request RevocationRequest) bool { return slices.Contains(nonces, request.Nonce) })
-	s.Unacknowledged = slices.DeleteFunc(s.Unacknowledged, func(write *fedfencev1.SignedPayload) bool {
+// importSignedRevocations moves the signed revocations that earlier releases stored into the outbox.
+func (s *PatientState) importSignedRevocations() {
+	s.Unacknowledged = slices.DeleteFunc(slices.Clone(s.Unacknowledged), func(write *fedfencev1.SignedPayload) bool {
 		signed, ok := parseStoredWrite(write).(*protocol.Revocation)
-		return ok && slices.Contains(nonces, signed.Nonce)
+		if ok && findRequest(s.RevocationRequests, signed.Nonce) < 0 {
+			s.RevocationRequests = mergeRequests(s.RevocationRequests, RevocationRequest{
+				Nonce: signed.Nonce, KeyGeneration: signed.KeyGeneration, Cluster: signed.Cluster, Study: signed.Study, StudyName: s.findStudyName(signed.Study),
+			})
+		}
+		return ok
 	})
 }
 
-// applyAnswers drops the mandates and the requests that each entry with IsAnswer names, and the entry.
+// applyAnswers ends the mandates that the answered requests cover. So storing an answer needs no lock on the state.
 func (s *PatientState) applyAnswers() {
-	for _, request := range slices.Clone(s.RevocationRequests) {
-		if request.IsAnswer {
-			for _, mandate := range request.Mandates {
-				s.dropMandate(mandate.Position)
+	for _, request := range s.RevocationRequests {
+		if request.needsSending() && !request.IsAnswer {
+			continue
+		}
+		for _, mandate := range request.Mandates {
+			s.dropMandate(mandate.Position)
+		}
+		switch study := cmp.Or(request.Study, s.StudyIDs[request.StudyName]); {
+		case request.IsAnswer || request.Answer.Position == 0:
+		case request.DeviceKey != nil:
+			for _, known := range s.Studies {
+				if s.mayEndMandate(request, known.Study) {
+					s.dropMandate(known.Position)
+				}
 			}
-			s.removeRevocation(request.Nonce)
+		case study != 0 || request.isForAllStudies():
+			s.recordRevocation(study, request.Answer.Position)
 		}
 	}
 }
 
-func (r RevocationRequest) listNonces() []protocol.ID {
-	return append(slices.Clip(r.ReplacedNonces), r.Nonce)
-}
-
-// hasRevocation reports whether the revocation with nonce, or one that replaces it, is pending.
-func (s PatientState) hasRevocation(nonce protocol.ID) bool {
-	return slices.ContainsFunc(s.listRevocations(), func(request RevocationRequest) bool { return slices.Contains(request.listNonces(), nonce) })
-}
-
-// ResetAfterRestore drops the mandates and positions, because a restore from a backup ends the former and
-// reuses the latter. Pending revocations remain: the patient may have granted again on another device.
+// ResetAfterRestore drops the mandates and positions, because a restore from an incomplete log ends the former and reuses the latter.
+// The outbox remains.
 func (s *PatientState) ResetAfterRestore() {
-	*s = PatientState{KeyGeneration: s.KeyGeneration, UsesAuthorizedKey: s.UsesAuthorizedKey, RevocationRequests: s.listRevocations()}
+	s.importSignedRevocations()
+	*s = PatientState{KeyGeneration: s.KeyGeneration, UsesAuthorizedKey: s.UsesAuthorizedKey, RevocationRequests: s.RevocationRequests}
 }
 
-// bindRevocations makes the requests from before a restore find their studies by name, because a restore reuses study IDs.
+// FollowRestore adapts a state of the cluster previous to its successor. Mandates remain only if every restore in between had a complete log.
+func (s *PatientState) FollowRestore(previous protocol.ClusterID, successor *protocol.Cluster) {
+	isComplete := successor.LogComplete
+	for _, id := range successor.PreviousIDs[slices.Index(successor.PreviousIDs, previous)+1:] {
+		isComplete = isComplete && slices.ContainsFunc(successor.Predecessors, func(between protocol.Cluster) bool { return between.ID == id && between.LogComplete })
+	}
+	if s.importSignedRevocations(); !isComplete {
+		s.ResetAfterRestore()
+	}
+	// They name the previous cluster.
+	s.Unacknowledged = nil
+}
+
+// bindRevocations makes the requests from before a restore find their studies by name, because a restore can reuse study IDs.
 func (s *PatientState) bindRevocations(cluster protocol.ClusterID) {
+	s.importSignedRevocations()
 	for i := range s.RevocationRequests {
-		if request := &s.RevocationRequests[i]; request.Cluster != cluster {
-			if request.Cluster, request.Mandates = cluster, nil; request.StudyName != "" {
-				request.Study = 0
-			}
+		s.RevocationRequests[i].bindCluster(cluster)
+	}
+}
+
+func (r *RevocationRequest) bindCluster(cluster protocol.ClusterID) {
+	if r.Cluster != cluster {
+		if r.Cluster, r.Mandates = cluster, nil; r.StudyName != "" {
+			r.Study = 0
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -42,6 +43,8 @@ type scheduleState struct {
 	GrantPosition uint64 `json:"grant_position,omitempty"`
 	// ExhaustedPositions are those of the mandates whose budget a Participant has found spent since the last read.
 	ExhaustedPositions []uint64 `json:"exhausted_positions,omitempty"`
+	// Reports is nil without a Participant.
+	Reports *statusReports `json:"reports,omitempty"`
 }
 
 // SetAppointment adopts an appointment whose delay counts from replyTime.
@@ -128,11 +131,11 @@ func (s *studySchedule) getTurnTime() time.Time {
 
 // newStandbyOffer has the appointment's token. Random bytes replace one that is missing or used: they link
 // no sessions, and still let an aggregator on a full link decline the handshake. Only a first contact has no token.
-func (s *studySchedule) newStandbyOffer() standbyOffer {
-	offer := standbyOffer{token: s.Appointment.GetStandbyToken(), isDeclineLikely: s.isStandby()}
-	if len(offer.token) == 0 && (s.Appointment.RoundMs > 0 || s.FailureCount > 0) {
-		offer.token, offer.isRandom = make([]byte, protocol.StandbyTokenSize), true
-		_, _ = cryptorand.Read(offer.token) // It never returns an error.
+func (s *studySchedule) newStandbyOffer() transport.StandbyOffer {
+	offer := transport.StandbyOffer{Token: s.Appointment.GetStandbyToken(), IsDeclineLikely: s.isStandby()}
+	if len(offer.Token) == 0 && (s.Appointment.RoundMs > 0 || s.FailureCount > 0) {
+		offer.Token, offer.IsRandom = make([]byte, protocol.StandbyTokenSize), true
+		_, _ = cryptorand.Read(offer.Token) // It never returns an error.
 	}
 	return offer
 }
@@ -200,7 +203,7 @@ func (s *studySchedule) postponeToNextRound(now time.Time) {
 	s.postponeCheckIn(now.Add(round - elapsed))
 }
 
-// postponeCheckIn keeps the proof, from which the server learns that the appointment was missed.
+// postponeCheckIn keeps the proof, from which the server learns the latest round that selected the device.
 func (s *studySchedule) postponeCheckIn(checkInTime time.Time) {
 	s.Appointment.WindowMs, s.Appointment.Aggregator, s.CheckInTime = 0, "", checkInTime
 }
@@ -219,10 +222,10 @@ func (s *studySchedule) recordCoverage(err error) (needsBudgetCheck, needsMandat
 	switch {
 	case err == nil:
 		s.UncoveredCount, s.NoRoundCount = 0, 0
-	case isRefusal(err, protocol.CodeNoOpenRound):
+	case transport.IsRefusal(err, protocol.CodeNoOpenRound):
 		s.NoRoundCount++
 		return bits.OnesCount32(s.NoRoundCount) == 1, s.NoRoundCount >= 16 && isPowerOfFour(s.NoRoundCount)
-	case isRefusal(err, protocol.CodeNotCovered):
+	case transport.IsRefusal(err, protocol.CodeNotCovered):
 		s.UncoveredCount++
 		return s.UncoveredCount == 1, s.UncoveredCount >= 4 && isPowerOfFour(s.UncoveredCount)
 	}
@@ -245,11 +248,11 @@ func (s *studySchedule) recordResult(selection *Selection, err error, replyTime 
 	case !s.isStandby() && errors.As(err, new(*UnavailableError)):
 		// The call's backoff continues over rounds. In an overload or an outage, every device that missed its turn would
 		// otherwise return in every round. In a small study the wait stays below the appointment's own delay, so it loses no round.
-		if isCongestionError(err) {
+		if transport.IsCongestionError(err) {
 			s.FailureCount = max(s.FailureCount, 1)
 		}
 		s.abandonAppointment(now)
-		s.skipRounds(min(growTimeout(round, 2*int(s.FailureCount)), max(convertMilliseconds(s.Appointment.DelayMs), s.computeSpread(longSpreadPerMandate), round)))
+		s.skipRounds(min(transport.GrowTimeout(round, 2*int(s.FailureCount)), max(convertMilliseconds(s.Appointment.DelayMs), s.computeSpread(longSpreadPerMandate), round)))
 		s.FailureCount++
 	default:
 		s.abandonAppointment(now)

@@ -8,10 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// mandateReadAttemptCount bounds how long a read of the mandates delays a check-in.
+// mandateReadAttemptCount bounds the attempts of a ledger read within a session.
 const mandateReadAttemptCount = 4
 
 // Membership is what a Session needs to know of a mandate.
@@ -78,16 +79,15 @@ type Session struct {
 	window time.Duration
 	// comesAtOnce is set if the device does not choose when it starts, so that a passed appointment is due instead of missed.
 	comesAtOnce bool
-	// startBackgroundRead, if set, replaces ReadMandates for periodic reads and retries, so that they delay no check-in.
+	// startBackgroundRead, if set, replaces ReadMandates, so that no read delays a check-in.
 	startBackgroundRead func(recordResult func(error))
 
 	// mutex also guards config.Schedule.
 	mutex    sync.Mutex
 	isClosed bool
 	// periodicReadTime is the last MandateReadTime that a read of this session has set.
-	periodicReadTime  time.Time
-	readCount         int
-	hasBackgroundRead bool
+	periodicReadTime            time.Time
+	readCount, runningReadCount int
 }
 
 // NewSession starts a session. Close the Schedule's previous one first.
@@ -223,33 +223,32 @@ func (s *Session) SetAppointment(study uint32, appointment protocol.Appointment,
 
 func (s *Session) readDueMandates(ctx context.Context) {
 	var readNumber int
-	var isBackground bool
 	interval := cmp.Or(s.config.LinkingReadInterval, defaultLinkingReadInterval)
 	s.updateSchedule(func(state *scheduleState) {
 		now, bound := time.Now(), interval
 		if now.Before(state.MandateReadTime) {
 			return
 		}
-		// The stored mandates may be outdated at a session's first read, at a requested one, and at one that is long overdue.
-		isBackground = s.startBackgroundRead != nil && state.MandateReadTime.Equal(s.periodicReadTime) && now.Sub(s.periodicReadTime) < defaultLinkingReadInterval
-		if isBackground && s.hasBackgroundRead {
-			s.schedulePeriodicRead(state, now.Add(max(interval, minRetryDelay)))
+		// A requested read does not wait for a running one, whose list may precede the grant that prompted it.
+		if s.runningReadCount > 0 && state.MandateReadTime.Equal(s.periodicReadTime) {
+			s.schedulePeriodicRead(state, now.Add(max(interval, transport.MinRetryDelay)))
 			return
 		}
 		if now.After(state.LinkingEndTime) {
-			bound = growTimeout(interval, state.ReadFailureCount)
+			bound = transport.GrowTimeout(interval, state.ReadFailureCount)
 		}
-		s.schedulePeriodicRead(state, now.Add(minRetryDelay+rand.N(bound)))
+		s.schedulePeriodicRead(state, now.Add(transport.MinRetryDelay+rand.N(bound)))
 		state.ReadFailureCount++
 		s.readCount++
-		readNumber, s.hasBackgroundRead = s.readCount, s.hasBackgroundRead || isBackground
+		s.runningReadCount++
+		readNumber = s.readCount
 	})
 	if readNumber == 0 {
 		return
 	}
 	recordResult := func(err error) {
 		s.updateSchedule(func(state *scheduleState) {
-			if s.hasBackgroundRead = s.hasBackgroundRead && !isBackground; err != nil {
+			if s.runningReadCount--; err != nil {
 				return
 			}
 			if time.Until(state.LinkingEndTime) <= 0 {
@@ -261,7 +260,7 @@ func (s *Session) readDueMandates(ctx context.Context) {
 			}
 		})
 	}
-	if isBackground {
+	if s.startBackgroundRead != nil {
 		s.startBackgroundRead(recordResult)
 	} else {
 		recordResult(s.config.Handler.ReadMandates(ctx, MaxAttempts(mandateReadAttemptCount)))

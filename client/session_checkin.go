@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -88,23 +88,26 @@ func (c *sessionCheckIn) considerStudy(study *studySchedule, m Membership, now t
 
 func (c *sessionCheckIn) sendAlone(ctx context.Context, options []CallOption) {
 	device, leader := c.session.device, &c.leader
-	call := device.newCall(checkInOperation, checkInRetryBudget)
-	call.congestionBudget = checkInCongestionBudget
+	call := device.newCall(transport.CheckInOperation, checkInRetryBudget)
+	call.CongestionBudget = checkInCongestionBudget
 	if leader.Appointment.RoundMs > 0 {
 		// A later attempt would find the round's selection over.
-		call.timeoutDeadline = c.session.limitDeadline(time.Now().Add(leader.getRoundDuration()/4 - minRetryDelay))
+		call.TimeoutDeadline = c.session.limitDeadline(time.Now().Add(leader.getRoundDuration()/4 - transport.MinRetryDelay))
 	}
 	if leader.isStandby() {
 		// The device's turn is later anyway, so a retry would only add to an overload.
-		call.retryBudget = 1
+		call.RetryBudget = 1
 	}
-	call.preferredServer = leader.Appointment.Aggregator
+	call.PreferredServer = leader.Appointment.Aggregator
 	offer := leader.newStandbyOffer()
 	device.userCount.Add(1)
 	defer device.releaseConnections()
-	err := device.retryCheckIn(ctx, call, append(slices.Clip(options), collectAttempts(&c.attempts)), func(attempt *attemptContext) error {
-		attempt.standby = offer
-		return c.sendAttempt(attempt, nil, false)
+	options, encodings := append(slices.Clip(options), collectAttempts(&c.attempts)), protocol.AllEncodings|protocol.FollowsRedirect
+	err := device.retryCheckIn(ctx, call, options, func(attempt *transport.AttemptContext) error {
+		// A retry follows a failure, perhaps of the aggregator that a redirect would name.
+		defer func() { encodings = protocol.AllEncodings }()
+		attempt.Standby = offer
+		return c.sendAttempt(attempt, encodings, nil, false)
 	})
 	if ctx.Err() != nil && c.session.comesAtOnce {
 		// The studies stay due for the next session.
@@ -121,37 +124,20 @@ func (s *Session) limitDeadline(deadline time.Time) time.Time {
 }
 
 // sendAttempt sends the check-in, and with it upload, unless that is nil.
-func (c *sessionCheckIn) sendAttempt(attempt *attemptContext, upload *protocol.Upload, isLast bool) error {
-	if retryTime := attempt.server.sessionRetryTime.Load(); retryTime != nil && time.Now().Before(*retryTime) {
-		return c.sendSeparately(attempt, upload)
-	}
+func (c *sessionCheckIn) sendAttempt(attempt *transport.AttemptContext, encodings protocol.Encodings, upload *protocol.Upload, isLast bool) error {
 	device := c.session.device
-	request := protocol.SessionCheckIn{Key: device.key.PublicKey(), StayMs: protocol.AlwaysOn, Encodings: protocol.AllEncodings}
+	request := protocol.SessionCheckIn{StayMs: protocol.AlwaysOn, Encodings: encodings}
 	if deadline := c.session.config.Deadline; !deadline.IsZero() {
 		request.StayMs = uint32(max(0, min(time.Until(deadline).Milliseconds(), protocol.AlwaysOn-1)))
 	}
 	for _, entry := range c.entries {
 		request.Studies = append(request.Studies, entry.request)
 	}
-	body, err := device.proveKey(request.SignedBytes, protocol.CodeBadToken, func(proof []byte) ([]byte, error) {
-		request.Proof = proof
-		return device.sendRequest(attempt, protocol.SessionPath, request.Append(make([]byte, 0, 512)), upload, isLast)
-	})
-	if isRefusal(err, protocol.CodeMalformed) {
-		// The refusal of an unknown path closes the connection. With an upload, the refusal may be that of the upload.
-		if upload == nil {
-			attempt.server.sessionRetryTime.Store(new(time.Now().Add(c.leader.getRoundDuration())))
-		}
-		return c.sendSeparately(attempt, upload)
-	} else if isUploadOnly := upload != nil && len(body) == 0; err != nil || isUploadOnly {
+	reply, err := device.sendCheckIn(attempt, request, upload, isLast)
+	if reply == nil {
 		return err
 	}
-	reply, err := protocol.ParseSessionReply(body)
-	if err != nil {
-		return err
-	}
-	device.storeToken(reply.Token)
-	c.replyTime, c.grantPosition = attempt.responseTime, reply.GrantPosition
+	c.replyTime, c.grantPosition = attempt.ResponseTime, reply.GrantPosition
 	for i := range c.entries {
 		result := &c.entries[i].result
 		index := slices.IndexFunc(reply.Outcomes, func(outcome protocol.StudyOutcome) bool { return outcome.Study == result.Study })
@@ -162,33 +148,8 @@ func (c *sessionCheckIn) sendAttempt(attempt *attemptContext, upload *protocol.U
 			result.Selection = device.newSelection(attempt, result.Study, result.Mandate, outcome.Assignment)
 			result.Selection.Encodings = outcome.Encodings
 		} else {
-			message := fmt.Sprint("the next appointment is in ", convertMilliseconds(outcome.Appointment.DelayMs))
-			result.Err = &protocol.Refusal{Code: outcome.Code, Message: message, Appointment: &outcome.Appointment}
+			result.Err = outcome.NewRefusal()
 		}
-	}
-	return nil
-}
-
-// sendSeparately serves a rolling upgrade, in which an aggregator may not know protocol.SessionPath yet.
-func (c *sessionCheckIn) sendSeparately(attempt *attemptContext, upload *protocol.Upload) error {
-	device := c.session.device
-	if upload != nil {
-		_, err := device.sendRequest(attempt, protocol.UploadPath, nil, upload, false)
-		return err
-	}
-	for i := range c.entries {
-		request, result := c.entries[i].request, &c.entries[i].result
-		if !request.IsDue {
-			continue
-		}
-		selection, err := device.sendCheckIn(attempt, protocol.CheckIn{
-			Study: request.Study, Mandate: request.Mandate, TermsHash: result.TermsHash, AppointmentProof: request.AppointmentProof,
-		})
-		refusal, isRefused := errors.AsType[*protocol.Refusal](err)
-		if err != nil && c.replyTime.IsZero() && (!isRefused || refusal.IsRetryable() && refusal.Appointment == nil) {
-			return err
-		}
-		result.Selection, result.Err, c.replyTime = selection, err, attempt.responseTime
 	}
 	return nil
 }
@@ -220,7 +181,7 @@ func (c *sessionCheckIn) finishCheckIn(requestErr error) {
 				study.recordResult(entry.result.Selection, entry.result.Err, cmp.Or(c.replyTime, time.Now()))
 			}
 		}
-		if isCongestionError(requestErr) {
+		if transport.IsCongestionError(requestErr) {
 			state.suspendCheckIns(time.Now(), c.leader.getRoundDuration())
 		}
 	})

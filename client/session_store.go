@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -16,19 +16,19 @@ import (
 const (
 	sessionFormatVersion = 1
 	sessionSuffix        = ".session"
-	// maxSavedRoundTrip is that of the slowest supported link. A longer one was a server's queue.
-	maxSavedRoundTrip = 3 * time.Second
 )
 
 // sessionFile holds what a device can get again at the cost of traffic, so an unreadable file is discarded.
 type sessionFile struct {
 	FormatVersion int `json:"format_version"`
 	// Owner is CLUSTER_ID/PATIENT_ID/DEVICE_KEY_FINGERPRINT.
-	Owner            string       `json:"owner"`
-	Token            []byte       `json:"token,omitempty"`
-	Servers          string       `json:"servers"`
-	AggregatorTicket *savedTicket `json:"aggregator_ticket,omitempty"`
-	LedgerTicket     *savedTicket `json:"ledger_ticket,omitempty"`
+	Owner            string                 `json:"owner"`
+	Token            []byte                 `json:"token,omitempty"`
+	Servers          string                 `json:"servers"`
+	AggregatorTicket *transport.SavedTicket `json:"aggregator_ticket,omitempty"`
+	LedgerTicket     *transport.SavedTicket `json:"ledger_ticket,omitempty"`
+	// Chains is empty while a session runs.
+	Chains []transport.TicketChain `json:"chains,omitempty"`
 	// Schedules has the study of each Participant as its key, or protocol.AllStudies.
 	Schedules map[uint32]savedSchedule `json:"schedules"`
 }
@@ -37,43 +37,6 @@ type savedSchedule struct {
 	scheduleState
 	// SaveTime and the schedule's times are readings of the wall clock.
 	SaveTime time.Time `json:"save_time"`
-}
-
-// savedTicket is the stored form of a savedSession.
-type savedTicket struct {
-	Ticket       []byte `json:"ticket"`
-	State        []byte `json:"state"`
-	RevokedCount int    `json:"revoked_count"`
-	// RoundTripMs spares the next process a timeout on a slow link.
-	RoundTripMs int64 `json:"round_trip_ms,omitempty"`
-}
-
-func (l *link) encodeTicket() *savedTicket {
-	saved := l.session.Load()
-	if saved == nil || saved.state == nil {
-		return nil
-	}
-	ticket, state, err := saved.state.ResumptionState()
-	if err != nil {
-		return nil
-	}
-	encoded, err := state.Bytes()
-	if err != nil {
-		return nil
-	}
-	return &savedTicket{ticket, encoded, saved.revokedCount, min(l.getRoundTrip(), maxSavedRoundTrip).Milliseconds()}
-}
-
-// restoreTicket keeps a session that the link has already.
-func (l *link) restoreTicket(saved *savedTicket) {
-	if saved == nil {
-		return
-	}
-	l.roundTrip.CompareAndSwap(0, int64(convertMilliseconds(saved.RoundTripMs)))
-	if state, err := tls.ParseSessionState(saved.State); err == nil {
-		resumption, _ := tls.NewResumptionState(saved.Ticket, state) // A nil state is not offered.
-		l.session.CompareAndSwap(nil, &savedSession{resumption, saved.RevokedCount})
-	}
 }
 
 // ResetSessionState makes the device whose state is at path start as a newly linked one: for 15
@@ -88,8 +51,8 @@ func ResetSessionState(path string) error {
 // restoreServers lets a revocation that precedes any session use the stored server list and revoked nodes.
 func (p *Patient) restoreServers() {
 	var content sessionFile
-	if jsonfile.ReadValue(p.statePath+sessionSuffix, sessionFormatVersion, &content) == nil && strings.HasPrefix(content.Owner, p.client.cluster.ID.String()) {
-		p.client.directory.restoreServers(content.Servers)
+	if jsonfile.ReadValue(p.statePath+sessionSuffix, sessionFormatVersion, &content) == nil && strings.HasPrefix(content.Owner, p.client.Cluster().ID.String()) {
+		p.client.transport.Directory.RestoreServers(content.Servers)
 	}
 }
 
@@ -101,7 +64,7 @@ type sessionStore struct {
 }
 
 func (s sessionStore) formatOwner() string {
-	return fmt.Sprintf("%s/%s/%s", s.device.client.cluster.ID, s.patient.id, s.device.key.PublicKey().Fingerprint())
+	return fmt.Sprintf("%s/%s/%s", s.device.client.Cluster().ID, s.patient.id, s.device.key.PublicKey().Fingerprint())
 }
 
 // loadState restores the token, the tickets and the server list, and returns any saved schedule on the monotonic clock.
@@ -116,17 +79,35 @@ func (s sessionStore) loadState() (state scheduleState, isFound bool) {
 	}
 	if len(content.Token) == protocol.MACSize && s.device.token.CompareAndSwap(nil, (*protocol.MAC)(content.Token)) && s.patient.linked != nil {
 		// In an outage of the aggregators, each new process would otherwise ask the ledger for others. Reads of the mandates do that.
-		s.device.client.directory.isOutageNew.Store(true)
+		s.device.client.transport.Directory.PostponeDiscovery()
 	}
-	s.device.client.directory.restoreServers(content.Servers)
-	s.device.link.restoreTicket(content.AggregatorTicket)
-	s.patient.link.restoreTicket(content.LedgerTicket)
+	s.device.client.transport.Directory.RestoreServers(content.Servers)
+	s.device.link.RestoreTicket(content.AggregatorTicket)
+	s.patient.link.RestoreTicket(content.LedgerTicket)
+	if len(content.Chains) > 0 {
+		s.takeChains()
+	}
 	saved, isFound := content.Schedules[s.study]
 	// After a step back, no time counts as elapsed. After a step forward, the device comes early, and gets its appointments again.
 	return saved.convertTimes(getLaterTime(s.device.client.options.Now(), saved.SaveTime), time.Now()), isFound
 }
 
-func (s sessionStore) saveState(state scheduleState) error {
+// takeChains deletes the stored tickets durably before the device can send one.
+func (s sessionStore) takeChains() {
+	var content sessionFile
+	var chains []transport.TicketChain
+	if jsonfile.UpdateValue(s.patient.statePath+sessionSuffix, sessionFormatVersion, &content, func() error {
+		if content.Owner == s.formatOwner() {
+			chains, content.Chains = content.Chains, nil
+		}
+		return nil
+	}) == nil {
+		s.device.link.Chains.RestoreChains(chains)
+	}
+}
+
+// saveState moves the device's psk_ke tickets to the file if the session has ended.
+func (s sessionStore) saveState(state scheduleState, hasEnded bool) error {
 	if s.patient.statePath == "" {
 		return nil
 	}
@@ -138,8 +119,12 @@ func (s sessionStore) saveState(state scheduleState) error {
 		if token := s.device.token.Load(); token != nil {
 			content.Token = token[:]
 		}
-		content.Servers = s.device.client.directory.encodeServers()
-		content.AggregatorTicket, content.LedgerTicket = s.device.link.encodeTicket(), s.patient.link.encodeTicket()
+		content.Servers = s.device.client.transport.Directory.EncodeServers()
+		content.AggregatorTicket, content.LedgerTicket = s.device.link.EncodeTicket(), s.patient.link.EncodeTicket()
+		if hasEnded {
+			// The stored chains are those of another Participant, whose session ended first.
+			content.Chains = append(content.Chains, s.device.link.Chains.TakeChains()...)
+		}
 		wallTime := s.device.client.options.Now().UTC()
 		content.Schedules[s.study] = savedSchedule{state.convertTimes(time.Now(), wallTime), wallTime}
 		return nil

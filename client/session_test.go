@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +17,10 @@ import (
 // testSession is a Session and its handler. Its studies count from 1.
 type testSession struct {
 	*client.Session
-	schedule     client.Schedule
-	memberships  []client.Membership
-	results      []client.CheckInResult
-	readCount    int
-	readDuration time.Duration
+	schedule    client.Schedule
+	memberships []client.Membership
+	results     []client.CheckInResult
+	readCount   int
 }
 
 func newTestSession(t *testing.T, device *client.Device, studyCount uint32, deadline time.Time) *testSession {
@@ -40,7 +38,6 @@ func (s *testSession) ListMemberships() []client.Membership { return s.membershi
 
 func (s *testSession) ReadMandates(context.Context, ...client.CallOption) error {
 	s.readCount++
-	time.Sleep(s.readDuration)
 	return nil
 }
 
@@ -165,24 +162,6 @@ func TestOneConnectionAndOneSignatureServeAllStudies(t *testing.T) {
 	require.Zero(t, mock.openSocketCount.Load())
 }
 
-func TestSessionChecksInForEachStudyAtAnAggregatorWithoutSessions(t *testing.T) {
-	mock, device := startMockDevice(t)
-	var refusalCount atomic.Int32
-	mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path == protocol.SessionPath {
-			refusalCount.Add(1)
-			writeRefusal(writer, request, protocol.CodeMalformed, 0)
-		} else {
-			next.ServeHTTP(writer, request)
-		}
-	})
-	for _, result := range newTestSession(t, device, 2, time.Now().Add(40*time.Second)).runDueCheckIn(t) {
-		uploadZeros(t, device, result.Selection)
-	}
-	mock.runLocked(func() { require.Len(t, mock.uploads, 2) })
-	require.EqualValues(t, 1, refusalCount.Load(), "each refusal costs a handshake")
-}
-
 func TestOnlyANewerGrantPromptsAReadOfTheMandates(t *testing.T) {
 	mock, device := startMockDevice(t)
 	s := newTestSession(t, device, 1, time.Time{})
@@ -296,17 +275,4 @@ func TestUploadUsesBLAKE3OnlyIfTheAggregatorsOfferIt(t *testing.T) {
 	for _, selection.Encodings = range []protocol.Encodings{0, protocol.AllEncodings} {
 		require.Equal(t, selection.Encodings != 0, selection.NewUpload(1, nil).UsesBLAKE3)
 	}
-}
-
-// This is an expected failure: it passes while journal/bugs/mandate-read-delays-check-in.md is open.
-func TestKnownBugMandateReadDelaysADueCheckIn(t *testing.T) {
-	t.Parallel()
-	_, device := startMockDevice(t)
-	s, startTime := newTestSession(t, device, 1, time.Time{}), time.Now()
-	s.SetAppointment(1, protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, startTime)
-	s.readDuration = 2 * time.Second
-	s.RequestMandates()
-	result := s.runDueCheckIn(t)[0]
-	result.Selection.Disconnect()
-	require.Greater(t, result.Attempts[0].StartTime.Sub(startTime), time.Second, "the check-in is now within the appointment's window")
 }

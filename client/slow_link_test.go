@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -46,6 +47,7 @@ func TestRevocationSucceedsOnSlowLinks(t *testing.T) {
 }
 
 func TestTransfersSucceedOnSlowLinks(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	runOnSlowLinks(t, func(ctx context.Context, t *testing.T, mock *mockExchange, c *client.Client, bytesPerSecond int) {
 		content := make([]byte, 4*bytesPerSecond)
 		mock.runLocked(func() { mock.task.Model, mock.task.ParentModelHash = content, sha256.Sum256(content) })

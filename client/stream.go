@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 )
 
 // WatchRounds calls handle as each round opens and as it ends, in position
@@ -17,15 +18,15 @@ import (
 // another replica when the stream fails, or is silent for three quarters of the
 // attempt timeout. It returns when handle returns an error or ctx ends.
 func (c *Client) WatchRounds(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Round) error, options ...CallOption) error {
-	return c.retryCall(ctx, call{operation: "WatchRounds"}, options, func(attempt *attemptContext) error {
-		stream, err := attempt.server.services.WatchRounds(attempt, &fedfencev1.WatchRoundsRequest{AfterPosition: afterPosition})
+	return c.transport.RetryCall(ctx, transport.Call{Operation: "WatchRounds"}, options, func(attempt *transport.AttemptContext) error {
+		stream, err := attempt.Server.Services.WatchRounds(attempt, &fedfencev1.WatchRoundsRequest{AfterPosition: afterPosition})
 		if err != nil {
 			return err
 		}
 		err = receiveMessages(attempt, stream, c.options.AttemptTimeout*3/4, func(message *fedfencev1.WatchRoundsResponse) error {
 			for _, round := range message.GetRounds() {
 				if err := handle(round); err != nil {
-					return finalError{err}
+					return transport.MarkFinal(err)
 				}
 			}
 			// A replica that lags reports a position below the requested one.
@@ -48,8 +49,8 @@ func (c *Client) ExportRecords(ctx context.Context, afterPosition uint64, handle
 
 // ExportLeaves is like ExportRecords, and also passes each record's bytes in the ledger's Merkle tree.
 func (c *Client) ExportLeaves(ctx context.Context, afterPosition uint64, handle func(record *fedfencev1.Record, leaf []byte) error, options ...CallOption) error {
-	return c.retryCall(ctx, call{operation: "ExportRecords", extraTimeout: slowCallTimeout}, options, func(attempt *attemptContext) error {
-		stream, err := attempt.server.services.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
+	return c.transport.RetryCall(ctx, transport.Call{Operation: "ExportRecords", ExtraTimeout: slowCallTimeout}, options, func(attempt *transport.AttemptContext) error {
+		stream, err := attempt.Server.Services.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
 		if err != nil {
 			return err
 		}
@@ -60,10 +61,10 @@ func (c *Client) ExportLeaves(ctx context.Context, afterPosition uint64, handle 
 					return fmt.Errorf("parse record at position %d: %w", afterPosition+1, err)
 				}
 				if record.GetPosition() != afterPosition+1 {
-					return finalError{fmt.Errorf("%s exported position %d, expected %d", attempt.server.Name, record.GetPosition(), afterPosition+1)}
+					return transport.MarkFinal(fmt.Errorf("%s exported position %d, expected %d", attempt.Server.Name, record.GetPosition(), afterPosition+1))
 				}
 				if err := handle(record, leaf); err != nil {
-					return finalError{err}
+					return transport.MarkFinal(err)
 				}
 				afterPosition++
 			}
@@ -74,12 +75,12 @@ func (c *Client) ExportLeaves(ctx context.Context, afterPosition uint64, handle 
 
 // receiveMessages returns nil if the server ends the stream without an error.
 // The time spent in handle does not count as silence.
-func receiveMessages[Message any](attempt *attemptContext, stream *connect.ServerStreamForClient[Message], silenceTimeout time.Duration, handle func(*Message) error) error {
+func receiveMessages[Message any](attempt *transport.AttemptContext, stream *connect.ServerStreamForClient[Message], silenceTimeout time.Duration, handle func(*Message) error) error {
 	defer func() { _ = stream.Close() }()
 	for stream.Receive() {
-		if err := attempt.runWithoutTimeout(silenceTimeout, func() error { return handle(stream.Msg()) }); err != nil {
+		if err := attempt.RunWithoutTimeout(silenceTimeout, func() error { return handle(stream.Msg()) }); err != nil {
 			// Close would otherwise wait for the rest of the stream.
-			attempt.releaseResources()
+			attempt.ReleaseResources()
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
@@ -31,7 +32,7 @@ func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStud
 	if len(request.GetRequestId()) == 0 {
 		request.RequestId = newRequestID()
 	}
-	response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).CreateStudy, request)
+	response, err := callCommand(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, (*transport.Services).CreateStudy, request)
 	return response.GetStudy(), err
 }
 
@@ -44,21 +45,21 @@ func (c *Client) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsR
 	if len(request.GetRequestId()) == 0 {
 		request.RequestId = newRequestID()
 	}
-	return callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).AmendTerms, request)
+	return callCommand(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, (*transport.Services).AmendTerms, request)
 }
 
 // SetStudyState pauses, resumes or closes a study. No round opens before
 // startTimeMs. The caller must own the study.
 func (c *Client) SetStudyState(ctx context.Context, study uint32, state fedfencev1.StudyState, startTimeMs int64, options ...CallOption) (*fedfencev1.Study, error) {
 	request := &fedfencev1.SetStudyStateRequest{RequestId: newRequestID(), StudyId: study, State: state, StartTimeMs: startTimeMs}
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).SetStudyState, request)
+	response, err := callCommand(ctx, c, transport.Call{}, options, (*transport.Services).SetStudyState, request)
 	return response.GetStudy(), err
 }
 
 // ListStudies returns all studies. It needs no credential.
 func (c *Client) ListStudies(ctx context.Context, options ...CallOption) (studies []*fedfencev1.Study, err error) {
 	for firstID := uint32(1); firstID != 0; {
-		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListStudies, &fedfencev1.ListStudiesRequest{FirstId: firstID})
+		response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ListStudies, &fedfencev1.ListStudiesRequest{FirstId: firstID})
 		if err != nil {
 			return nil, err
 		}
@@ -84,13 +85,13 @@ func (c *Client) DescribeStudy(ctx context.Context, nameOrID string, options ...
 	if id, err := strconv.ParseUint(nameOrID, 10, 32); err == nil {
 		request.Study = &fedfencev1.GetStudyRequest_Id{Id: uint32(id)}
 	}
-	return callLedger(ctx, c, call{}, options, (*controlServices).GetStudy, request)
+	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).GetStudy, request)
 }
 
 // GetVersion returns a version, or the HeadVersion. Only a reviewer or auditor gets its manifest.
 func (c *Client) GetVersion(ctx context.Context, study uint32, number uint64, options ...CallOption) (*fedfencev1.Version, error) {
 	request := &fedfencev1.GetVersionRequest{StudyId: study, Number: encodeVersionNumber(number)}
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).GetVersion, request)
+	response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).GetVersion, request)
 	return response.GetVersion(), err
 }
 
@@ -116,10 +117,10 @@ func ParseManifest(version *fedfencev1.Version) (*roaring.Bitmap, error) {
 // If a replica's copy does not match its hash, GetModel asks another replica.
 func (c *Client) GetModel(ctx context.Context, study uint32, version uint64, options ...CallOption) (*fedfencev1.GetModelResponse, error) {
 	request := &fedfencev1.GetModelRequest{StudyId: study, Version: encodeVersionNumber(version)}
-	return callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).getVerifiedModel, request)
+	return callLedger(ctx, c, transport.Call{ExtraTimeout: slowCallTimeout}, options, getVerifiedModel, request)
 }
 
-func (s *controlServices) getVerifiedModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
+func getVerifiedModel(s *transport.Services, ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) { //nolint:revive // callLedger takes the signature of a method expression.
 	response, err := s.GetModel(ctx, request)
 	if hash := sha256.Sum256(response.GetModel()); err == nil && !bytes.Equal(hash[:], response.GetModelHash()) {
 		return nil, fmt.Errorf("model of version %d has hash %x, expected %x", response.GetVersion(), hash, response.GetModelHash())
@@ -143,7 +144,7 @@ func (c *Client) ListVersions(ctx context.Context, study uint32, firstNumber uin
 
 // ListVersionPage is ListVersions for at most request.Limit versions.
 func (c *Client) ListVersionPage(ctx context.Context, request *fedfencev1.ListVersionsRequest, options ...CallOption) ([]*fedfencev1.Version, error) {
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListVersions, request)
+	response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ListVersions, request)
 	return response.GetVersions(), err
 }
 
@@ -158,7 +159,7 @@ func (c *Client) ListRounds(ctx context.Context, study uint32, firstNumber uint6
 func (c *Client) ListRoundPage(ctx context.Context, request *fedfencev1.ListRoundsRequest, options ...CallOption) ([]*fedfencev1.Round, error) {
 	var rounds []*fedfencev1.Round
 	for firstNumber := request.GetFirstNumber(); ; firstNumber = rounds[len(rounds)-1].GetNumber() + 1 {
-		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRounds, &fedfencev1.ListRoundsRequest{
+		response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ListRounds, &fedfencev1.ListRoundsRequest{
 			StudyId: request.GetStudyId(), FirstNumber: firstNumber, Limit: cmp.Or(request.GetLimit(), listPageLength) - uint32(len(rounds)), AllowsTruncation: true,
 		})
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
@@ -11,7 +12,7 @@ import (
 // It returns the position that the Query of that round has. The caller must own the study.
 func (c *Client) RequestQuery(ctx context.Context, study uint32, requested *fedfencev1.Query, options ...CallOption) (uint64, error) {
 	request := &fedfencev1.RequestQueryRequest{RequestId: newRequestID(), StudyId: study, Query: requested}
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).RequestQuery, request)
+	response, err := callCommand(ctx, c, transport.Call{}, options, (*transport.Services).RequestQuery, request)
 	return response.GetPosition(), err
 }
 

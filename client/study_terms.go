@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -54,7 +55,7 @@ func GetStudyScope(study *fedfencev1.Study) protocol.Scope {
 // ListTerms returns every version of a study's terms that has been in effect, oldest first. It needs no credential.
 func (c *Client) ListTerms(ctx context.Context, study uint32, options ...CallOption) (terms []*fedfencev1.Terms, err error) {
 	for firstVersion := uint32(1); ; firstVersion = terms[len(terms)-1].GetVersion() + 1 {
-		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListTerms, &fedfencev1.ListTermsRequest{StudyId: study, FirstVersion: firstVersion})
+		response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).ListTerms, &fedfencev1.ListTermsRequest{StudyId: study, FirstVersion: firstVersion})
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +68,7 @@ func (c *Client) ListTerms(ctx context.Context, study uint32, options ...CallOpt
 
 // GetClusterInfo returns the ledger's current time and settings. It needs no credential.
 func (c *Client) GetClusterInfo(ctx context.Context, options ...CallOption) (*fedfencev1.ClusterInfo, error) {
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).GetClusterInfo, &fedfencev1.GetClusterInfoRequest{})
+	response, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).GetClusterInfo, &fedfencev1.GetClusterInfoRequest{})
 	return response.GetCluster(), err
 }
 
@@ -75,7 +76,7 @@ func (c *Client) GetClusterInfo(ctx context.Context, options ...CallOption) (*fe
 // study. It requires the reviewer role.
 func (c *Client) ReviewStudy(ctx context.Context, review *fedfencev1.Review, options ...CallOption) (*fedfencev1.Study, error) {
 	request := &fedfencev1.ReviewStudyRequest{RequestId: newRequestID(), Review: review}
-	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ReviewStudy, request)
+	response, err := callCommand(ctx, c, transport.Call{}, options, (*transport.Services).ReviewStudy, request)
 	return response.GetStudy(), err
 }
 
@@ -101,6 +102,6 @@ func NewApproval(study *fedfencev1.Study) *fedfencev1.Review {
 // ledger must be empty, or marked already. It requires the operator role.
 func (c *Client) MarkBenchmarkCluster(ctx context.Context, options ...CallOption) error {
 	request := &fedfencev1.MarkBenchmarkClusterRequest{RequestId: newRequestID()}
-	_, err := callLedger(ctx, c, call{}, options, (*controlServices).MarkBenchmarkCluster, request)
+	_, err := callLedger(ctx, c, transport.Call{}, options, (*transport.Services).MarkBenchmarkCluster, request)
 	return err
 }

@@ -124,7 +124,7 @@ func TestRetriedCommandKeepsItsRequestID(t *testing.T) {
 			requestIDs <- request.GetRequestId()
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("outcome unknown"))
 		}))
-	request := &fedfencev1.CreateStudyRequest{Name: "study"}
+	request := &fedfencev1.CreateStudyRequest{Name: "study", Validity: &fedfencev1.Validity{ClusterVersion: 3}}
 	_, err := mock.newClient(t, client.Options{}).CreateStudy(t.Context(), request, client.MaxAttempts(2))
 	require.Error(t, err)
 	first := <-requestIDs

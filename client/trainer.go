@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -26,9 +28,13 @@ type TrainingTask[F any] struct {
 	Data map[string]F
 	// Columns has the columns that the terms list for each field of Data. A study from cluster version 1 lists none.
 	Columns map[string][]string
+	// Terms are those of the round, for samples.Store.ReadTable. The Trainer must not modify them.
+	Terms *protocol.Terms
 	// Criteria are those of the terms. Use only the records that meet all of them.
-	Criteria  []protocol.Criterion
-	MaxWeight uint32
+	Criteria []protocol.Criterion
+	// Declarations are the types of the columns. Terms of format 1 have none.
+	Declarations []cells.Column
+	MaxWeight    uint32
 	// Metadata is that of Model. query.ParseStandardization finds any federated means and scales in it.
 	Metadata map[string]string
 	// LearningRate, if positive, replaces the Trainer's own.
@@ -68,7 +74,7 @@ func (f TrainerFunc[F]) Train(ctx context.Context, task *TrainingTask[F]) (Updat
 type computation[F any] func(context.Context, *TrainingTask[F], *tensor.Model) (*protocol.Upload, error)
 
 // buildUpload returns the unsigned upload of a selection under terms that the mandate permits.
-// In a private study an error comes with an upload of zeros: otherwise a model
+// In a private study any error but a readError comes with an upload of zeros: otherwise a model
 // that fails only on certain records would reveal them through the manifest.
 func (t *turn[F]) buildUpload(
 	ctx context.Context, selection *Selection, terms *protocol.Terms, compute computation[F],
@@ -89,10 +95,14 @@ func (t *turn[F]) buildUpload(
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	upload, err := t.runInBackground(ctx, run)
-	if err != nil {
-		upload = selection.NewUpload(1, make([]byte, 2*selection.CountClippedValues()))
+	if err != nil && !errors.As(err, new(readError)) {
+		upload = selection.newZeroUpload()
 	}
 	return upload, err
+}
+
+func (s *Selection) newZeroUpload() *protocol.Upload {
+	return s.NewUpload(1, make([]byte, 2*s.CountClippedValues()))
 }
 
 // runInBackground returns when ctx ends, even if run ignores that or panics.
@@ -123,28 +133,41 @@ func (t *turn[F]) runInBackground(ctx context.Context, run func(context.Context)
 	}
 }
 
-func (t *turn[F]) buildTask(
-	ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time,
-) (*TrainingTask[F], *tensor.Model, error) {
+// newTrainingTask returns the task without its data and its deadline.
+func newTrainingTask[F any](selection *Selection, terms *protocol.Terms) (*TrainingTask[F], *tensor.Model, error) {
 	file := tensor.DecodeDownload(selection.Model)
 	model, err := tensor.ParseModel(file)
 	if err != nil {
 		return nil, nil, fmt.Errorf("parse assigned model: %w", err)
 	}
 	task := &TrainingTask[F]{
-		Study: t.study, Round: selection.Round, ParentVersion: selection.ParentVersion,
+		Study: selection.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
 		Model: file, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
-		Criteria: terms.Criteria, MaxWeight: selection.MaxWeight, Metadata: model.Metadata,
-		LearningRate: selection.LearningRate, Deadline: deadline,
+		Criteria: terms.Criteria, Declarations: terms.Columns, MaxWeight: selection.MaxWeight, Metadata: model.Metadata,
+		LearningRate: selection.LearningRate, Terms: terms,
 	}
+	for _, name := range selection.Scope.Fields {
+		field, _ := terms.FindField(name)
+		task.Columns[name] = field.Columns
+	}
+	return task, model, nil
+}
+
+func (t *turn[F]) buildTask(
+	ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time,
+) (*TrainingTask[F], *tensor.Model, error) {
+	task, model, err := newTrainingTask[F](selection, terms)
+	if err != nil {
+		return nil, nil, err
+	}
+	task.Deadline = deadline
 	for _, name := range selection.Scope.Fields {
 		if err := t.checkCancellation(ctx); err != nil {
 			return nil, nil, err
 		}
 		field, _ := terms.FindField(name)
-		task.Columns[name] = field.Columns
 		if task.Data[name], err = t.readField(field); err != nil {
-			return nil, nil, fmt.Errorf("read field %s: %w", name, err)
+			return nil, nil, err
 		}
 	}
 	return task, model, nil
@@ -185,9 +208,10 @@ func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *pr
 		return nil, err
 	}
 	if s.HasClippingIndicator {
-		upload.Payload, err = model.EncodeUpdateWithIndicator(update.Delta, s.ClipNorm)
+		upload.Payload, err = s.newRounder(encodingPass).EncodeUpdateWithIndicator(model, update.Delta, s.ClipNorm)
 	} else {
-		upload.Payload, upload.ScaleExponent, err = model.EncodeTrainedUpdate(update.Parameters, update.Delta, s.ClipNorm, s.MaxScaleExponent, s.Charge > 0)
+		upload.Payload, upload.ScaleExponent, err = s.newRounder(encodingPass).EncodeTrainedUpdate(
+			model, update.Parameters, update.Delta, s.ClipNorm, s.MaxScaleExponent, s.Charge > 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("quantize update: %w", err)
@@ -197,32 +221,52 @@ func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *pr
 
 // CompactPayload returns a payload of int16 values in the smallest encoding that the aggregator and the model allow.
 func (s *Selection) CompactPayload(plain []byte, scaleExponent uint8) []byte {
-	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues(), Charge: s.Charge, IsQuery: s.QueryKind != ""}
-	isAccepted := s.Charge == 0 || s.Encodings&protocol.EncodingCompactUpdates != 0
-	if !isAccepted || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
+	if !s.allowsCompactPayload() {
 		return plain
 	}
-	return format.CompactPayload(plain, scaleExponent)
+	return s.encodeCompactPayload(plain, scaleExponent)
 }
 
-func (t *turn[F]) readField(field protocol.Field) (values F, err error) {
-	if t.ReadColumns != nil {
-		return t.ReadColumns(field)
+func (s *Selection) getPayloadFormat() tensor.UpdateFormat {
+	return tensor.UpdateFormat{ParameterCount: s.CountClippedValues(), Charge: s.Charge, IsQuery: s.QueryKind != ""}
+}
+
+func (s *Selection) allowsCompactPayload() bool {
+	isAccepted := s.Charge == 0 || s.Encodings&protocol.EncodingCompactUpdates != 0
+	return isAccepted && s.getPayloadFormat().AllowsCompact() && !tensor.RequestsExactTransfer(s.Model)
+}
+
+func (s *Selection) encodeCompactPayload(plain []byte, scaleExponent uint8) []byte {
+	return s.newRounder(compactionPass).CompactPayload(s.getPayloadFormat(), plain, scaleExponent)
+}
+
+// A payload is rounded in up to two passes, which need independent random numbers.
+const encodingPass, compactionPass = 1, 2
+
+func (s *Selection) newRounder(pass uint64) tensor.Rounder {
+	if s.roundingSeed == 0 {
+		return tensor.Rounder{}
 	}
-	return t.ReadField(field.Name)
+	return tensor.Rounder{Source: rand.NewPCG(s.roundingSeed+pass, uint64(s.Study)<<32+s.Round)}
 }
 
-// checkCapabilities decides without patient data, so a device that declines reveals nothing and spends no budget.
+// checkCapabilities gives no function both the model and patient data, so a model cannot select who declines. It precedes the charge.
 func (t *turn[F]) checkCapabilities(selection *Selection, terms *protocol.Terms) error {
-	for _, name := range selection.Scope.Fields {
-		if field, _ := terms.FindField(name); t.ReadColumns == nil && t.terms.hasRemovedColumns(field) {
-			return fmt.Errorf("an amendment has removed columns of the field %s, so the participant needs ReadColumns", name)
-		}
+	if err := t.checkStudy(t.study, terms); err != nil {
+		return err
 	}
-	if t.CheckRound != nil {
-		return t.CheckRound(selection)
+	metadata, _ := tensor.ReadMetadata(selection.Model) // No graph runs from a file that cannot be parsed.
+	if err := terms.CheckModelGraph(metadata); err != nil {
+		return err
 	}
-	return nil
+	if t.CheckRound == nil {
+		return nil
+	}
+	err := t.CheckRound(selection)
+	if err != nil && selection.QueryKind == "" {
+		return roundError{MarkAppTooOld(err)}
+	}
+	return err
 }
 
 // ParseModelMetadata returns the metadata of the assigned model.

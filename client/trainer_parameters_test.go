@@ -15,9 +15,14 @@ func TestTrainedParametersKeepAVarianceFarBelowItsParent(t *testing.T) {
 	require.NoError(t, err)
 	model, err := tensor.ParseModel(file)
 	require.NoError(t, err)
-	selection := &Selection{device: &Device{key: absentKey{}, client: &Client{cluster: new(protocol.Cluster)}}, Assignment: &protocol.Assignment{Task: protocol.Task{ClipNorm: 1, MaxWeight: 1}}}
+	selection := &Selection{device: &Device{key: absentKey{}, client: new(Client)}, Assignment: &protocol.Assignment{Task: protocol.Task{ClipNorm: 1, MaxWeight: 1}}}
 	_, err = selection.EncodeUpdate(model, Update{Parameters: []float32{1}})
 	require.ErrorContains(t, err, "returned 1 parameters, expected 4")
+
+	_, err = selection.EncodeUpdate(model, Update{Delta: []float32{0, 0, 0, 0.01 - 1e5}})
+	require.ErrorContains(t, err, "return Update.Parameters")
+	_, err = selection.EncodeUpdate(model, Update{Delta: []float32{0, -9e9, 0, 1}})
+	require.NoError(t, err)
 
 	trained := []float32{2.5, 0.01, 0.01, 0.01}
 	copy(model.Parameters, trained)

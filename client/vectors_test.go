@@ -14,9 +14,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// TestDocumentedVectors checks the test vectors of docs/device-protocol.md.
+// TestDocumentedVectors checks the test vectors of docs/reference/device-protocol.md.
 func TestDocumentedVectors(t *testing.T) {
-	document, err := os.ReadFile("../docs/device-protocol.md")
+	document, err := os.ReadFile("../docs/reference/device-protocol.md")
 	require.NoError(t, err)
 	compact := strings.Join(strings.Fields(string(document)), "")
 	repeatByte := func(value byte) protocol.ID { return protocol.ID(bytes.Repeat([]byte{value}, 16)) }
@@ -32,9 +32,6 @@ func TestDocumentedVectors(t *testing.T) {
 	revocation, err := client.Sign(&protocol.Revocation{Header: header, Study: 7}, key)
 	require.NoError(t, err)
 	audit, err := client.Sign(&protocol.AuditRequest{Header: header, IssuedAtMs: mockTimeMs}, key)
-	require.NoError(t, err)
-	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey(), TermsHash: termsHash, AppointmentProof: []byte{0x88}}
-	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55), ScaleExponent: 1}
 	upload.Payload = []byte{0x00, 0x20, 0x00, 0xf0}
@@ -71,11 +68,32 @@ func TestDocumentedVectors(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, p256Key.PublicKey().Verify(grant.GetPayload(), p256Signature))
 
+	validity := protocol.Validity{KeyPosition: 2, ClusterVersion: 4, ExpiryMs: mockTimeMs - 60_000}
+	marshalPayload := func(payload protocol.Payload) []byte {
+		data, err := payload.Marshal()
+		require.NoError(t, err)
+		parsed, err := protocol.ParsePayload(data)
+		require.NoError(t, err)
+		require.Equal(t, payload, parsed)
+		for size := range data {
+			_, err := protocol.ParsePayload(data[:size])
+			require.Error(t, err, "the first %d bytes of %T", size, payload)
+		}
+		return data
+	}
 	for name, vector := range map[string][]byte{
+		"grant_3": marshalPayload(&protocol.Grant{
+			Header: header, Validity: validity, Study: 7, PreviousPosition: 9, TermsHash: termsHash, Scope: mockScope, ExpiryMs: mockTimeMs, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+		}),
+		"key_authorization_2": marshalPayload(&protocol.KeyAuthorization{Header: header, Validity: validity, Key: key.PublicKey()}),
+		"device_link":         marshalPayload(&protocol.DeviceLink{Header: header, Validity: validity, Key: key.PublicKey()}),
+		"revocation_2":        marshalPayload(&protocol.NamedRevocation{Header: header, StudyName: "heart"}),
+		"device_removal":      marshalPayload(&protocol.DeviceRemoval{Header: header, Key: key.PublicKey()}),
+
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
-		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
-		"assignment": task.Append(assignment.AppendPrefix(nil)), "p256_public_key": p256Key.PublicKey(),
-		"session_body": session.Append(nil), "session_reply": reply.Append(nil),
+		"audit_request": audit.GetPayload(), "upload_body": upload.Append(nil),
+		"p256_public_key": p256Key.PublicKey(),
+		"session_body":    session.Append(nil), "session_reply": reply.Append(nil),
 		"device_revocation": deviceRevocation, "key_authorization": authorization,
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/samples"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -52,7 +53,8 @@ func (k pairedKey) CheckPairing(patient protocol.PatientID) error {
 
 type linkedPatient struct {
 	*client.LinkedPatient
-	id protocol.PatientID
+	id      protocol.PatientID
+	samples atomic.Pointer[samples.Store]
 }
 
 // Device is a patient's phone. It is safe for use from several threads.
@@ -62,15 +64,17 @@ type Device struct {
 	source   RecordSource
 	path     string
 	patient  atomic.Pointer[linkedPatient]
+	// sampleConfig is nil before OpenSamples.
+	sampleConfig atomic.Pointer[samples.Config]
 	// sessionMutex is held by a running Session and by LinkPatient.
 	sessionMutex sync.Mutex
 }
 
 // OpenDevice loads or creates the state in stateDirectory, which must be private to the app.
-// clusterJSON is the text of the exchange's cluster.json. It opens no connection.
+// clusterJSON is the text of the exchange's cluster.json. source may be nil in an app that only adds samples. It opens no connection.
 func OpenDevice(clusterJSON, stateDirectory string, signer Signer, source RecordSource) (*Device, error) {
-	if stateDirectory == "" || signer == nil || source == nil {
-		return nil, errors.New("a device needs stateDirectory, signer and source")
+	if stateDirectory == "" || signer == nil {
+		return nil, errors.New("a device needs stateDirectory and signer")
 	}
 	cluster, err := protocol.ParseCluster([]byte(clusterJSON), "clusterJSON")
 	if err != nil {
@@ -100,7 +104,7 @@ func OpenDevice(clusterJSON, stateDirectory string, signer Signer, source Record
 func (d *Device) adoptPairing(pairing protocol.Pairing) {
 	patient := d.exchange.NewLinkedPatient(pairing, pairedKey{d.key, d.path})
 	patient.Patient.PersistAt(d.path)
-	d.patient.Store(&linkedPatient{patient, pairing.Patient})
+	d.patient.Store(&linkedPatient{LinkedPatient: patient, id: pairing.Patient})
 }
 
 // GetDeviceKey returns the text that the patient enters in the portal.
@@ -135,7 +139,7 @@ func (d *Device) LinkPatient(pairingCode string) error {
 		return err
 	}
 	d.adoptPairing(stored.Pairing)
-	return nil
+	return d.openSampleStore()
 }
 
 // SyncMandates reads the mandates from the ledger. Call it when the patient opens the app, never on a timer.

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"math"
 	"net"
 	"os"
@@ -60,8 +61,9 @@ func newFixedSource(values ...float64) sourceFunc {
 
 type trainerFunc func(*Task) error
 
-func (f trainerFunc) TrainModel(task *Task) error    { return f(task) }
-func (f trainerFunc) EvaluateModel(task *Task) error { return f(task) }
+func (f trainerFunc) HasStudyCode(int64, string) bool { return f != nil }
+func (f trainerFunc) TrainModel(task *Task) error     { return f(task) }
+func (f trainerFunc) EvaluateModel(task *Task) error  { return f(task) }
 
 // startLinkedDevice returns a function that starts the app of a patient who has joined the study of definition.
 func startLinkedDevice(t testing.TB, definition string, source RecordSource) (*localcluster.Cluster, func() *Device) {
@@ -133,19 +135,53 @@ func TestCancelEndsTrainingAndALaterSessionSendsAnOfflineRevocation(t *testing.T
 	}, clustertest.TestTimeout, clustertest.PollInterval)
 }
 
-func TestSessionWithoutATrainerSkipsAnOwnModel(t *testing.T) {
+func TestPhoneWithoutTheStudyCodeUploadsNothingAndStopsCheckingIn(t *testing.T) {
+	t.Parallel()
 	model, err := filepath.Abs("../examples/device/initial.safetensors")
 	require.NoError(t, err)
 	_, startApp := startLinkedDevice(t,
 		"terms: {purpose: research, currency: USD, compensation: 5, description: Text., fields: [dose]}\nmodel: {file: "+model+"}", newFixedSource(1))
-	device, log := startApp(), ""
-	for deadline := time.Now().Add(clustertest.TestTimeout); !strings.Contains(log, "no Trainer"); time.Sleep(clustertest.PollInterval) {
-		require.True(t, time.Now().Before(deadline), log)
-		result, err := device.NewSession(5000).Run()
+	runSession := func(trainer Trainer) *SessionResult {
+		session := startApp().NewSession(3000)
+		session.SetTrainer(trainer)
+		result, err := session.Run()
 		require.NoError(t, err)
-		require.Zero(t, result.UpdateCount, result.Log)
-		log = result.Log
+		return result
 	}
+	require.Eventually(t, func() bool {
+		result := runSession(trainerFunc(nil))
+		assert.Zero(t, result.UpdateCount, result.Log)
+		return strings.Contains(result.Log, "no Trainer")
+	}, clustertest.TestTimeout, clustertest.PollInterval)
+	require.Equal(t, "study 1: stopped: "+client.ErrNotReady.Error()+": "+errNoStudyCode.Error(), runSession(nil).Log)
+	require.Eventually(t, func() bool {
+		return runSession(trainerFunc(func(task *Task) error { return task.SetUpdate(make([]byte, 8), 1) })).UpdateCount > 0
+	}, clustertest.TestTimeout, clustertest.PollInterval)
+}
+
+func TestEmptyOrLockedStoreNeitherEndsEligibilityNorUploads(t *testing.T) {
+	t.Parallel()
+	var source RecordSource
+	_, startApp := startLinkedDevice(t, `terms: {purpose: research, currency: USD, description: Text., eligibility: [age >= 40]}
+model: {architecture: linear, label: pulse, standardize: false, ranges: {age: [18, 100], pulse: [30, 200]}}`,
+		sourceFunc(func(records *Records) error { return source.ReadRecords(records) }))
+	runSession := func(next RecordSource) *SessionResult {
+		source = next
+		result, err := startApp().NewSession(3000).Run()
+		require.NoError(t, err)
+		return result
+	}
+	requireNoCheckIn := func(next RecordSource) {
+		result := runSession(next)
+		require.Regexp(t, "^study 1: stopped: device is not ready.*$", result.Log)
+		require.LessOrEqual(t, result.NextDelayMs, int64(15_000))
+	}
+	locked := sourceFunc(func(*Records) error { return errors.New("the phone is locked") })
+	require.NoError(t, startApp().SyncMandates(clustertest.TestTimeout.Milliseconds()))
+	requireNoCheckIn(locked)
+	requireNoCheckIn(newFixedSource())
+	require.Eventually(t, func() bool { return runSession(newFixedSource(50, 60)).UpdateCount > 0 }, clustertest.TestTimeout, clustertest.PollInterval)
+	requireNoCheckIn(locked)
 }
 
 func TestSessionFailsAfterAnotherProcessLinksAnotherPatient(t *testing.T) {

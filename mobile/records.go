@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +25,8 @@ type Records struct {
 	study   uint32
 	columns []string
 	cells   []string
+	// missingErr is set by SetColumnMissing.
+	missingErr error
 }
 
 // GetStudyID returns the ID of the study.
@@ -37,15 +40,25 @@ func (r *Records) GetColumnName(columnIndex int) (string, error) {
 	return getElement(r.columns, columnIndex, "columnIndex")
 }
 
+// SetColumnMissing states that the app has no such column. The phone then does not check in, and the patient and the researcher see the name.
+func (r *Records) SetColumnMissing(columnName string) {
+	r.missingErr = &cells.MissingColumnError{Column: columnName, Err: fmt.Errorf("the app has no column %q", columnName)}
+}
+
 // AddText adds the next cell. An empty text is a missing value, and a number has a decimal point.
 func (r *Records) AddText(text string) { r.cells = append(r.cells, text) }
 
 // AddNumber adds the next cell. NaN and the infinities are missing values.
-func (r *Records) AddNumber(value float64) {
+func (r *Records) AddNumber(value float64) { r.addFloat(value, 64) }
+
+// AddFloat is AddNumber for a value that the app holds in 32 bits. Widened to 64 bits, 5.7 would be less than 5.7.
+func (r *Records) AddFloat(value float32) { r.addFloat(float64(value), 32) }
+
+func (r *Records) addFloat(value float64, bitSize int) {
 	if math.IsNaN(value) || math.IsInf(value, 0) {
 		r.AddText("")
 	} else {
-		r.AddText(strconv.FormatFloat(value, 'f', -1, 64))
+		r.AddText(strconv.FormatFloat(value, 'f', -1, bitSize))
 	}
 }
 
@@ -74,7 +87,8 @@ func readAllRecords(source RecordSource, study uint32, columns []string, criteri
 		columns = append(slices.Clip(columns), criterion.Column)
 	}
 	all := &Records{study: study, columns: slices.Compact(slices.Sorted(slices.Values(columns)))}
-	if err := source.ReadRecords(all); err != nil {
+	err := source.ReadRecords(all)
+	if err := cmp.Or(all.missingErr, err); err != nil {
 		return nil, fmt.Errorf("read the app's records: %w", err)
 	}
 	if len(all.cells)%len(all.columns) != 0 {
@@ -89,27 +103,16 @@ func readEligibleRecords(source RecordSource, study uint32, columns []string, cr
 	if err != nil {
 		return nil, err
 	}
-	eligible := &Records{study: study, columns: all.columns}
+	eligible, matcher := &Records{study: study, columns: all.columns}, csvfile.NewMatcher(criteria, cells.DecimalPoint)
 	for _, record := range all.listRecords() {
-		if isEligible, err := all.evaluateCriteria(record, criteria); err != nil {
+		readCell := func(i int) (string, error) { return record[slices.Index(all.columns, criteria[i].Column)], nil }
+		if isEligible, err := matcher.MatchesRecord(readCell); err != nil {
 			return nil, err
 		} else if isEligible {
 			eligible.cells = append(eligible.cells, record...)
 		}
 	}
 	return eligible, nil
-}
-
-// evaluateCriteria returns no error for a record that one criterion excludes.
-func (r *Records) evaluateCriteria(record []string, criteria []protocol.Criterion) (isEligible bool, recordErr error) {
-	for _, criterion := range criteria {
-		if isMatch, err := csvfile.EvaluateCriterion(criterion, record[slices.Index(r.columns, criterion.Column)], cells.DecimalPoint); err != nil {
-			recordErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
-		} else if !isMatch {
-			return false, nil
-		}
-	}
-	return recordErr == nil, recordErr
 }
 
 // selectColumns returns a copy of r with only the named columns.
@@ -121,4 +124,25 @@ func (r *Records) selectColumns(names []string) *Records {
 		}
 	}
 	return selected
+}
+
+func (r *Records) clearMissingCells(declarations []cells.Column) error {
+	for columnIndex, name := range r.columns {
+		declaration, isDeclared := cells.FindColumn(declarations, name)
+		if !isDeclared {
+			continue
+		}
+		column := make([]string, r.GetRecordCount())
+		for row := range column {
+			column[row] = r.cells[row*len(r.columns)+columnIndex]
+		}
+		cleared, err := declaration.ClearMissingCells(column)
+		if err != nil {
+			return err
+		}
+		for row, cell := range cleared {
+			r.cells[row*len(r.columns)+columnIndex] = cell
+		}
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/training/linkeddevice"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 )
 
 const maxLogLineCount = 100
@@ -20,6 +21,7 @@ type Session struct {
 	device   *Device
 	windowMs int64
 	trainer  Trainer
+	limits   train.Limits
 	ctx      context.Context
 	cancel   context.CancelFunc
 }
@@ -43,6 +45,12 @@ func (d *Device) NewSession(windowMs int64) *Session {
 
 // SetTrainer lets the session serve models that are not built in. Call it before Run.
 func (s *Session) SetTrainer(trainer Trainer) { s.trainer = trainer }
+
+// SetGraphLimits lowers the memory, and the operations per record and round, that a study's graph may need. The session
+// does not check in for a study that needs more. A value below 1 keeps the default: 256 MiB, or 10^9 operations. Call it before Run.
+func (s *Session) SetGraphLimits(memoryBytes, operationCount int64) {
+	s.limits = train.Limits{MemoryBytes: uint64(max(0, memoryBytes)), OperationCount: uint64(max(0, operationCount))}
+}
 
 // Cancel makes Run return, also if it has not begun. Call it from any thread when the system ends the window early.
 func (s *Session) Cancel() { s.cancel() }
@@ -74,7 +82,7 @@ func (s *Session) Run() (*SessionResult, error) {
 			lines = append(lines[max(0, len(lines)+1-maxLogLineCount):], linkeddevice.FormatOutcome(outcome, err))
 		},
 	}
-	(&computations{source: d.source, trainer: s.trainer}).serveRounds(&participant, patient.id)
+	(&computations{source: d.source, samples: patient.samples.Load(), trainer: s.trainer, limits: s.limits, ownModels: ownModelList{d.path + ".own-models"}}).serveRounds(&participant, patient.id)
 	next, err := participant.RunSession(s.ctx)
 	if err != nil && !errors.Is(err, context.Canceled) {
 		return nil, err

@@ -9,16 +9,22 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/samples"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+var errNoStudyCode = errors.New("the model is not built in, and the session has no Trainer with the study's code")
+
 // Trainer is the app's own code for the models that are not built in. It may be called from several threads, for different studies.
 // After an error or without a result, a private study gets zeros, and any other nothing.
 type Trainer interface {
+	// HasStudyCode reports whether this version of the app can train the study. If not, the phone spends no privacy budget on it.
+	HasStudyCode(studyID int64, purpose string) bool
 	// TrainModel trains on the task's records, and calls its SetUpdate.
 	TrainModel(task *Task) error
 	// EvaluateModel scores the model on the records that TrainModel does not read, and calls the task's SetMetric for each metric.
@@ -35,6 +41,7 @@ type Task struct {
 }
 
 // GetRecords returns the eligible records, with the columns of the round's data fields.
+// A cell that the terms declare to be missing or implausible is empty.
 func (t *Task) GetRecords() *Records { return t.records }
 
 // GetModel returns the model as a safetensors file.
@@ -71,16 +78,36 @@ func (t *Task) SetMetric(name string, mean float64, recordCount int) {
 
 // computations answers each kind of round from the app's records.
 type computations struct {
-	source  RecordSource
-	trainer Trainer
-	builtIn client.Participant[struct{}]
+	source    RecordSource
+	samples   *samples.Store
+	trainer   Trainer
+	limits    train.Limits
+	builtIn   client.Participant[struct{}]
+	ownModels ownModelList
+	// termsByStudy has the *protocol.Terms of the latest checkStudy, which precedes each checkRound.
+	termsByStudy sync.Map
 }
 
 func (c *computations) serveRounds(participant *client.Participant[struct{}], patient protocol.PatientID) {
 	train.Device{ReadTable: c.readTable, Seed: rand.Uint64(), HoldoutSalt: patient[:]}.ServeRounds(&c.builtIn)
 	participant.ReadColumns, participant.Trainer = c.builtIn.ReadColumns, client.TrainerFunc[struct{}](c.trainModel)
 	participant.IsStudyEligible, participant.EvaluateModel, participant.ReadRecords = c.hasEligibleRecord, c.evaluateModel, c.readCells
-	participant.CheckRound = c.checkRound
+	participant.CheckStudy, participant.CheckRound = c.checkStudy, c.checkRound
+}
+
+func (c *computations) hasStudyCode(study uint32, terms *protocol.Terms) bool {
+	return c.trainer != nil && c.trainer.HasStudyCode(int64(study), terms.Purpose)
+}
+
+func (c *computations) checkStudy(study uint32, terms *protocol.Terms) error {
+	if c.termsByStudy.Store(study, terms); !c.hasStudyCode(study, terms) && c.ownModels.hasStudy(study, terms) {
+		return client.MarkAppTooOld(errNoStudyCode)
+	}
+	if err := c.limits.CheckGraph(terms.ModelGraph); err != nil {
+		return client.MarkAppTooOld(err)
+	}
+	_, err := readAllRecords(c.selectSource(terms), study, listSignedColumns(terms), terms.Criteria)
+	return err
 }
 
 func (c *computations) checkRound(selection *client.Selection) error {
@@ -88,31 +115,51 @@ func (c *computations) checkRound(selection *client.Selection) error {
 	if err != nil {
 		return err
 	}
-	if _, err := train.DecodeSpec(metadata); !errors.Is(err, train.ErrNoSpec) {
+	if err := c.limits.CheckModel(metadata); !errors.Is(err, train.ErrNoSpec) {
 		return err
 	}
 	// A training round has no definition, and the Participant has checked any other.
 	definition, _ := query.ParseDefinition(selection.QueryKind, selection.QueryDefinition, int(selection.ParameterCount))
-	if _, isStatistics := definition.(*query.Statistics); c.trainer == nil && !isStatistics {
-		return errors.New("the model is not built in, and the session has no Trainer")
+	stored, _ := c.termsByStudy.Load(selection.Study)
+	terms, _ := stored.(*protocol.Terms)
+	if _, readsOnlyRecords := definition.(query.RecordDefinition); !readsOnlyRecords && !c.hasStudyCode(selection.Study, terms) {
+		c.ownModels.addStudy(selection.Study, terms)
+		return fmt.Errorf("%w: %w", client.ErrNotReady, errNoStudyCode)
 	}
-	if evaluation, ok := definition.(*query.Evaluation); ok && evaluation.IsDetailed && len(evaluation.Classes) > 0 {
+	if query.NeedsPredictions(definition) {
 		return fmt.Errorf("%w: it needs a prediction for each record, which a Trainer cannot give", client.ErrUnsupportedQuery)
 	}
 	return nil
 }
 
-func (c *computations) hasEligibleRecord(study uint32, terms *protocol.Terms) (bool, error) {
-	var columns []string
+func listSignedColumns(terms *protocol.Terms) (columns []string) {
 	for _, field := range terms.Fields {
 		columns = append(columns, field.Columns...)
 	}
-	records, err := readEligibleRecords(c.source, study, columns, terms.Criteria)
-	return err == nil && records.GetRecordCount() > 0, err
+	return columns
+}
+
+// hasEligibleRecord decides nothing without a record, because a health store without permission returns none.
+func (c *computations) hasEligibleRecord(study uint32, terms *protocol.Terms) (bool, error) {
+	records, err := readEligibleRecords(nonemptySource{c.selectSource(terms)}, study, listSignedColumns(terms), terms.Criteria)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", client.ErrNotReady, err)
+	}
+	return records.GetRecordCount() > 0, nil
+}
+
+// nonemptySource fails if its RecordSource adds no record.
+type nonemptySource struct{ RecordSource }
+
+func (s nonemptySource) ReadRecords(records *Records) error {
+	if err := s.RecordSource.ReadRecords(records); err != nil || len(records.cells) > 0 {
+		return err
+	}
+	return client.ErrNotEligible
 }
 
 func (c *computations) readRecords(input *train.Task) (*Records, error) {
-	return readEligibleRecords(c.source, input.Study, listFieldColumns(input), input.Criteria)
+	return readEligibleRecords(c.selectSource(input.Terms), input.Study, listFieldColumns(input), input.Criteria)
 }
 
 func listFieldColumns(input *train.Task) []string {
@@ -120,7 +167,7 @@ func listFieldColumns(input *train.Task) []string {
 }
 
 func (c *computations) readTable(spec *train.Spec, input *train.Task) (*train.Table, error) {
-	records, err := readAllRecords(c.source, input.Study, listFieldColumns(input), input.Criteria)
+	records, err := readAllRecords(c.selectSource(input.Terms), input.Study, listFieldColumns(input), input.Criteria)
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +186,9 @@ func (c *computations) callTrainer(ctx context.Context, input *train.Task, call 
 	}
 	// The patient permitted a criterion's column for training only if a data field lists it.
 	task.records = task.records.selectColumns(listFieldColumns(input))
+	if err := task.records.clearMissingCells(input.Declarations); err != nil {
+		return task, err
+	}
 	return task, call(c.trainer, task)
 }
 

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	keyAuthorizationTag = "fedfence/key-authorization/1"
+	keyAuthorizationTag      = "fedfence/key-authorization/1"
+	expiringAuthorizationTag = "fedfence/key-authorization/2"
 	// MaxAuthorizedKeyCount bounds a patient's key authorizations in one key generation.
 	MaxAuthorizedKeyCount = 32
 )
@@ -15,15 +16,21 @@ const (
 // Nothing else ends it, so the holder of a stolen key cannot take away the patient's means to revoke.
 type KeyAuthorization struct {
 	Header
-	Key PublicKey
+	// Validity selects format 2. The zero value selects format 1.
+	Validity Validity
+	Key      PublicKey
 }
 
 // Marshal implements Payload.
 func (a *KeyAuthorization) Marshal() ([]byte, error) {
-	if err := a.Key.Validate(); err != nil {
+	out, err := a.startPayload(keyAuthorizationTag), a.Key.Validate()
+	if err == nil && a.Validity.IsSet() {
+		out, err = a.Validity.startPayload(a.Header, expiringAuthorizationTag)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return appendPrefixed(a.startPayload(keyAuthorizationTag), a.Key), nil
+	return appendPrefixed(out, a.Key), nil
 }
 
 var errDeviceRevocation = errors.New("device revocation has study 0 or grant position 0, expected those of one mandate")

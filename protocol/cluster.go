@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -18,20 +19,34 @@ type Cluster struct {
 	// PreviousIDs are the clusters that this one replaces through restores from
 	// backups. The first is the one that began the ledger.
 	PreviousIDs []ClusterID `json:"previous_ids,omitempty"`
-	// CACertificate is the PEM certificate that signs every credential.
-	CACertificate string `json:"ca_certificate"`
+	// LogComplete reports that the restore that created this cluster lost no acknowledged write.
+	LogComplete bool `json:"log_complete,omitempty"`
+	// Predecessors have the IDs and checkpoint keys of restored clusters, and verify their receipts.
+	Predecessors []Cluster `json:"predecessors,omitempty"`
+	// RootKey is the offline key that signs statements. A cluster file of an earlier release has none.
+	RootKey ed25519.PublicKey `json:"root_key,omitempty"`
+	// RootEndorsement is the signature of EncodeRootEndorsement by the certificate authority of such a file.
+	RootEndorsement []byte `json:"root_endorsement,omitempty"`
+	// Sequence is that of the latest statement that this description includes, or 0.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// CACertificate is the PEM certificate that signs credentials. During a rotation, the previous one follows it.
+	CACertificate string `json:"ca_certificate,omitempty"`
+	// StaffCACertificates are authorities of predecessors. They are valid for people's credentials, and for no node's.
+	StaffCACertificates string `json:"staff_ca_certificates,omitempty"`
 	// CheckpointKey verifies the ledger's checkpoints. It is a signed-note verifier key.
 	CheckpointKey string `json:"checkpoint_key"`
 	// RetiredCheckpointKeys preceded CheckpointKey, oldest first.
 	RetiredCheckpointKeys []RetiredKey `json:"retired_checkpoint_keys,omitempty"`
 	// RevokedNodes names the nodes whose certificates a client must refuse. The server list adds later ones.
 	RevokedNodes []string `json:"revoked_nodes,omitempty"`
+	// Witness is nil unless another organization cosigns the checkpoints.
+	Witness *Witness `json:"witness,omitempty"`
 	// Ledgers serve the control API.
-	Ledgers []Server `json:"ledgers"`
+	Ledgers []Server `json:"ledgers,omitempty"`
 	// Gateways are ledger replicas that never vote. Patients' calls prefer them.
 	Gateways []Server `json:"gateways,omitempty"`
 	// Aggregators serve the device API.
-	Aggregators []Server `json:"aggregators"`
+	Aggregators []Server `json:"aggregators,omitempty"`
 }
 
 // RetiredKey is a checkpoint key that a rotation replaced. It signed no tree above MaxTreeSize.
@@ -44,6 +59,8 @@ type RetiredKey struct {
 type Server struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Site names the server's data center or city. It is empty in a cluster with one site.
+	Site string `json:"site,omitempty"`
 }
 
 // LoadCluster reads a cluster file.
@@ -71,14 +88,21 @@ func ParseCluster(data []byte, path string) (*Cluster, error) {
 	return cluster, nil
 }
 
-// NewCertPool returns a pool that holds only the cluster's CA certificate.
+// GetExchangeID returns the ID of the cluster that began the ledger. No restore changes it.
+func (c *Cluster) GetExchangeID() ClusterID {
+	if len(c.PreviousIDs) > 0 {
+		return c.PreviousIDs[0]
+	}
+	return c.ID
+}
+
+// NewCertPool returns a pool that holds only the certificates of CACertificate.
 func (c *Cluster) NewCertPool() (*x509.CertPool, error) {
-	authority, err := c.ParseAuthority()
-	if err != nil {
+	if _, err := c.ParseAuthorities(); err != nil {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	pool.AddCert(authority)
+	pool.AppendCertsFromPEM([]byte(c.CACertificate))
 	return pool, nil
 }
 

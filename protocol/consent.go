@@ -21,6 +21,7 @@ const (
 
 // Header begins every payload that a patient signs.
 type Header struct {
+	// Cluster is the exchange ID if NamesExchange is true of the payload.
 	Cluster ClusterID
 	// Nonce is random. It makes the write ID unique, and the payload unguessable from its hash.
 	Nonce   ID
@@ -29,7 +30,7 @@ type Header struct {
 	KeyGeneration uint32
 }
 
-// Payload is a *Grant, a *Revocation, a *KeyAuthorization or an *AuditRequest.
+// Payload is a *Grant, a *Revocation, a *NamedRevocation, a *KeyAuthorization, a *DeviceLink, a *DeviceRemoval or an *AuditRequest.
 type Payload interface {
 	GetHeader() Header
 	// Marshal returns the bytes to sign, or an error that names an invalid field.
@@ -48,12 +49,14 @@ func (h Header) startPayload(tag string) []byte {
 // Grant creates a mandate and supersedes the patient's previous one for the study.
 type Grant struct {
 	Header
-	Study uint32
+	// Validity selects format 3. The zero value selects an earlier format.
+	Validity Validity
+	Study    uint32
 	// PreviousPosition is the position of the patient's latest grant or
 	// revocation that affects Study, or 0 if there is none.
 	PreviousPosition uint64
 	// TermsHash is that of the terms document that the patient read. The zero
-	// value selects format 1, which covers only studies from cluster version 1.
+	// value covers only studies from cluster version 1.
 	TermsHash Hash
 	// Scope must permit the scope of those terms, or the mandate covers no round.
 	Scope Scope
@@ -67,7 +70,7 @@ func (g *Grant) NamesDevice(key PublicKey) bool {
 	return slices.ContainsFunc(g.DeviceKeys, func(named PublicKey) bool { return bytes.Equal(named, key) })
 }
 
-// HasTermsHash reports whether the grant has format 2.
+// HasTermsHash reports whether the grant signs a terms document.
 func (g *Grant) HasTermsHash() bool { return g.TermsHash != Hash{} }
 
 func (g *Grant) validateGrant() error {
@@ -94,10 +97,17 @@ func (g *Grant) Marshal() ([]byte, error) {
 		return nil, err
 	}
 	tag, termsHash := grantTag, g.TermsHash[:]
-	if !g.HasTermsHash() {
+	if !g.HasTermsHash() && !g.Validity.IsSet() {
 		tag, termsHash = scopeGrantTag, nil
 	}
-	out := bigEndian.AppendUint32(g.startPayload(tag), g.Study)
+	out := g.startPayload(tag)
+	if g.Validity.IsSet() {
+		var err error
+		if out, err = g.Validity.startPayload(g.Header, expiringGrantTag); err != nil {
+			return nil, err
+		}
+	}
+	out = bigEndian.AppendUint32(out, g.Study)
 	out = bigEndian.AppendUint64(out, g.PreviousPosition)
 	out = g.Scope.Append(append(out, termsHash...))
 	out = bigEndian.AppendUint64(out, uint64(g.ExpiryMs))
@@ -175,13 +185,17 @@ func ParsePayload(data []byte) (Payload, error) {
 		!in.CopyBytes(header.Patient[:]) || !in.ReadUint32(&header.KeyGeneration) {
 		return nil, fmt.Errorf("payload of %d bytes is truncated in its header", len(data))
 	}
+	validity, err := readValidity(&in, string(tag))
+	if err != nil {
+		return nil, err
+	}
 	var payload Payload
 	var complete bool
 	switch string(tag) {
-	case grantTag, scopeGrantTag:
-		grant, hasTermsHash := &Grant{Header: header}, string(tag) == grantTag
-		if payload, complete = grant, grant.readFields(&in, hasTermsHash); complete {
-			if hasTermsHash && !grant.HasTermsHash() {
+	case expiringGrantTag, grantTag, scopeGrantTag:
+		grant := &Grant{Header: header, Validity: validity}
+		if payload, complete = grant, grant.readFields(&in, string(tag) != scopeGrantTag); complete {
+			if string(tag) == grantTag && !grant.HasTermsHash() {
 				return nil, fmt.Errorf("%s payload has a terms hash of zeros", tag)
 			}
 			if err := grant.validateGrant(); err != nil {
@@ -197,8 +211,25 @@ func ParsePayload(data []byte) (Payload, error) {
 		if complete && (revocation.Study == AllStudies || !revocation.IsByDevice()) {
 			return nil, errDeviceRevocation
 		}
-	case keyAuthorizationTag:
-		authorization := &KeyAuthorization{Header: header}
+	case namedRevocationTag:
+		revocation := &NamedRevocation{Header: header}
+		payload, complete = revocation, readString(&in, &revocation.StudyName)
+		if err := revocation.validateName(); err != nil {
+			return nil, fmt.Errorf("revoked study: %w", err)
+		}
+	case deviceLinkTag:
+		link := &DeviceLink{Header: header, Validity: validity}
+		payload, complete = link, readPrefixed(&in, &link.Key)
+		if err := link.Key.Validate(); complete && err != nil {
+			return nil, fmt.Errorf("device key: %w", err)
+		}
+	case deviceRemovalTag:
+		removal := &DeviceRemoval{Header: header}
+		if payload, complete = removal, readPrefixed(&in, &removal.Key); complete && removal.Key.Algorithm() == 0 {
+			return nil, fmt.Errorf("device key: %w", errKeyFormat)
+		}
+	case keyAuthorizationTag, expiringAuthorizationTag:
+		authorization := &KeyAuthorization{Header: header, Validity: validity}
 		payload, complete = authorization, readPrefixed(&in, &authorization.Key)
 		if err := authorization.Key.Validate(); complete && err != nil {
 			return nil, fmt.Errorf("authorized key: %w", err)
@@ -216,12 +247,6 @@ func ParsePayload(data []byte) (Payload, error) {
 		return nil, fmt.Errorf("%s payload has %d trailing bytes", tag, len(in))
 	}
 	return payload, nil
-}
-
-// IsTermsGrant reports whether payload has the domain tag of grant format 2.
-func IsTermsGrant(payload []byte) bool {
-	var tag []byte
-	return readPrefixed((*cryptobyte.String)(&payload), &tag) && string(tag) == grantTag
 }
 
 // ComputeWriteID returns the identity of a signed write. It excludes the

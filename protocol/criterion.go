@@ -22,6 +22,17 @@ var (
 	commentPattern = regexp.MustCompile(`[^\P{Zs} ]#`)
 )
 
+// ParseEligibilityCriterion is ParseCriterion, but also accepts a date such as 2024-03-31 without quotes. The result then has a Declaration of dates.
+func ParseEligibilityCriterion(text string) (Criterion, error) {
+	match := criterionPattern.FindStringSubmatch(cells.CleanText(text))
+	if match == nil || !cells.IsDate(match[3]) {
+		return ParseCriterion(text)
+	}
+	declaration := cells.Column{Name: match[1], Type: cells.TypeDate}
+	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: match[3], Declaration: &declaration}
+	return criterion, (&Terms{Criteria: []Criterion{criterion}, Columns: []cells.Column{declaration}}).validateCriteria()
+}
+
 // ParseCriterion parses text such as "age >= 40". It has exactly one operator and one value.
 // A value that resembles a list or a date needs quotes, which are dropped.
 func ParseCriterion(text string) (Criterion, error) {
@@ -40,13 +51,18 @@ func ParseCriterion(text string) (Criterion, error) {
 	case invisiblePattern.MatchString(criterion.Value) && !nonLatinPattern.MatchString(criterion.Value):
 		return Criterion{}, fmt.Errorf("criterion %.80q has an invisible character: type its value again, or put it in quotes if the cells have that character", text)
 	case datePattern.MatchString(criterion.Value):
-		return Criterion{}, fmt.Errorf("criterion %.80q compares a date, whose format differs between files: use a numeric column such as the year, or put a code in quotes", text)
+		return Criterion{}, fmt.Errorf("criterion %.80q compares a date, which only eligibility can, and only a valid one in the form 2024-03-31: correct it, or put a code in quotes", text)
 	}
 	return criterion, (&Terms{Criteria: []Criterion{criterion}}).validateCriteria()
 }
 
 // String returns the column, the operator and the value.
 func (c Criterion) String() string { return c.Column + " " + c.Operator + " " + c.Value }
+
+// HasSameText reports whether the encoded parts of two criteria are equal.
+func (c Criterion) HasSameText(other Criterion) bool {
+	return c.Column == other.Column && c.Operator == other.Operator && c.Value == other.Value
+}
 
 // IsOrdering reports whether Operator is one of < <= > >=.
 func (c Criterion) IsOrdering() bool {
@@ -59,27 +75,25 @@ func (c Criterion) MatchesCell(cell string) bool { return c.MatchesLocalCell(cel
 
 // MatchesLocalCell is MatchesCell for either decimal separator.
 func (c Criterion) MatchesLocalCell(cell, decimalSeparator string) bool {
-	if c.IsNumeric {
-		value, _ := ParseCellNumber(c.Value)
-		if number, isNumber := cells.ParseNumber(cell, decimalSeparator); isNumber && number == value {
-			return c.Operator == "="
-		}
-	}
-	return cells.CompareValue(cell, c.Operator, c.GetComparedValue(), decimalSeparator)
+	result, _ := c.GetDeclaration().NewReader(decimalSeparator).CompareCell(cell, c.Operator, c.GetComparedValue()) // A malformed cell meets no criterion.
+	return result == cells.True
 }
 
-// QuoteCode puts double quotes into the Value of = with a code such as 345.10, and returns any other criterion as it is.
-// A device of 1f132b5 would also select 345.1. With the quotes it selects no record, and can still parse the terms and revoke.
-func (c Criterion) QuoteCode() Criterion {
-	if c.Operator == "=" && c.MayBeCode() {
-		return Criterion{Column: c.Column, Operator: c.Operator, Value: `"` + c.Value + `"`}
+// GetDeclaration returns Declaration, or the one that a criterion of format 1 implies.
+func (c Criterion) GetDeclaration() cells.Column {
+	if c.Declaration != nil {
+		return *c.Declaration
 	}
-	return c
+	column := cells.ImplyColumn(c.Column, c.GetComparedValue(), c.IsOrdering() || c.IsNumeric)
+	if c.Operator == "=" && cells.IsUnknown(c.Value) {
+		column.Type, column.Values = cells.TypeCategory, []string{c.Value}
+	}
+	return column
 }
 
-// GetComparedValue returns Value without the quotes around a number, as QuoteCode adds them.
+// GetComparedValue returns Value without the quotes that terms of format 1 have around a code such as 345.10.
 func (c Criterion) GetComparedValue() string {
-	if !strings.HasPrefix(c.Value, `"`) {
+	if c.Declaration != nil || !strings.HasPrefix(c.Value, `"`) {
 		return c.Value
 	}
 	code := strings.Trim(c.Value, `"`)
@@ -89,13 +103,12 @@ func (c Criterion) GetComparedValue() string {
 	return c.Value
 }
 
-// NewCodeCriterion returns the criterion with which terms declare that column holds codes, which are compared exactly.
-// Every value meets it, so it does not affect a device that compares them as numbers.
+// NewCodeCriterion returns the criterion with which terms of format 1 mark a column of codes. Every value meets it.
 func NewCodeCriterion(column string) Criterion {
-	return Criterion{Column: column, Operator: "!=", Value: "∅"}
+	return Criterion{Column: column, Operator: "!=", Value: cells.NoValue}
 }
 
-// MayBeCode reports = or != with a number, whose meaning depends on whether the terms have NewCodeCriterion.
+// MayBeCode reports = or != with a number, whose meaning in format 1 depends on whether the terms have NewCodeCriterion.
 // The exception is = with a plain integer, where an exact comparison only selects fewer records.
 func (c Criterion) MayBeCode() bool {
 	_, isNumber := ParseCellNumber(c.Value)

@@ -13,7 +13,7 @@ func TestCriterionMatchesCells(t *testing.T) {
 	cells := []string{"", "39.9", "40", "4e1", "41", "inf", "F", "f", "TRUE"}
 	for text, expected := range map[string][]string{
 		"age >= 40": {"40", "4e1", "41"}, "age>40": {"41"}, "body mass < 40": {"39.9"}, "age <= 40": {"39.9", "40", "4e1"},
-		"age == 40": {"40"}, "sex = F": {"F"}, "smoker = true": {"TRUE"}, "age != 40": {"39.9", "4e1", "41", "inf", "F", "f", "TRUE"},
+		"age == 40": {"40"}, "sex = F": {"F"}, "smoker = true": {"TRUE"}, "age != 40": {"39.9", "41"},
 	} {
 		criterion, err := protocol.ParseCriterion(text)
 		require.NoError(t, err)
@@ -70,7 +70,7 @@ func TestCriterionRefusesAnUnquotedDate(t *testing.T) {
 func TestSignedCriterionIsExactOnlyForAColumnOfCodes(t *testing.T) {
 	var versions []*protocol.Terms
 	for _, isNumeric := range []bool{true, false} {
-		criteria := []protocol.Criterion{{Column: "dose", Operator: "!=", Value: "2.5"}, {Column: "site", Operator: "!=", Value: "1"}}
+		criteria := []protocol.Criterion{{Column: "dose", Operator: "=", Value: "2.5"}, {Column: "site", Operator: "!=", Value: "1"}}
 		if !isNumeric {
 			criteria = append(criteria, protocol.NewCodeCriterion("dose"), protocol.NewCodeCriterion("site"))
 		}
@@ -83,9 +83,11 @@ func TestSignedCriterionIsExactOnlyForAColumnOfCodes(t *testing.T) {
 		require.Contains(t, string(document), "fedfence/terms/1", "released devices parse no other format")
 		terms, err := protocol.ParseTerms(document)
 		require.NoError(t, err)
-		require.Equal(t, !isNumeric, terms.Criteria[0].MatchesCell("2.50"))
-		require.Equal(t, !isNumeric, terms.Criteria[len(criteria)/2].MatchesCell("01"))
-		require.True(t, terms.Criteria[0].MatchesCell("2.6"))
+		dose, site := terms.Criteria[len(criteria)/2-1], terms.Criteria[len(criteria)/2]
+		require.Equal(t, isNumeric, dose.MatchesCell("2.50"))
+		require.Equal(t, !isNumeric, site.MatchesCell("A1"))
+		require.False(t, site.MatchesCell("01"))
+		require.True(t, site.MatchesCell("2"))
 		versions = append(versions, terms)
 	}
 	require.ErrorContains(t, protocol.CheckNarrowing(versions[0], versions[1]), "criteria")

@@ -1,6 +1,6 @@
 // Package protocol defines the bytes that patients and devices sign and send:
 // keys, consent payloads and the messages of the device API. It performs no
-// network I/O. docs/device-protocol.md specifies the same formats for other
+// network I/O. docs/reference/device-protocol.md specifies the same formats for other
 // languages.
 //
 // Every format is canonical: a value has exactly one encoding, and parsers

@@ -13,10 +13,13 @@ const (
 	termsTag            = "fedfence/terms/1"
 	scopeGrantTag       = "fedfence/grant/1"
 	grantTag            = "fedfence/grant/2"
+	expiringGrantTag    = "fedfence/grant/3"
+	namedRevocationTag  = "fedfence/revocation/2"
+	deviceLinkTag       = "fedfence/device-link/1"
+	deviceRemovalTag    = "fedfence/device-removal/1"
 	revocationTag       = "fedfence/revocation/1"
 	deviceRevocationTag = "fedfence/device-revocation/1"
 	auditRequestTag     = "fedfence/audit-request/1"
-	checkInTag          = "fedfence/check-in/1"
 )
 
 // startSigned returns the bytes with which every signed message begins.

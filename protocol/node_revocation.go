@@ -21,22 +21,39 @@ func (r NodeRevocation) SignedBytes(cluster ClusterID) []byte {
 	return fmt.Appendf(nil, "fedfence/node-revocation/1 %v %s", cluster, r.Name)
 }
 
-// ParseAuthority returns the certificate of the cluster's certificate authority.
+// ParseAuthority returns the certificate of the authority that issues the cluster's new credentials.
 func (c *Cluster) ParseAuthority() (*x509.Certificate, error) {
-	block, _ := pem.Decode([]byte(c.CACertificate))
-	if block == nil {
-		return nil, errors.New("ca_certificate in the cluster file is not a PEM certificate")
+	authorities, err := c.ParseAuthorities()
+	if err != nil {
+		return nil, err
 	}
-	return x509.ParseCertificate(block.Bytes)
+	return authorities[0], nil
 }
 
-// VerifyAuthoritySignature returns an error unless the cluster's certificate authority signed message.
-func (c *Cluster) VerifyAuthoritySignature(message, signature []byte) error {
-	authority, err := c.ParseAuthority()
-	if err != nil {
-		return err
+// ParseAuthorities returns the certificates of CACertificate: one, or two during a rotation.
+func (c *Cluster) ParseAuthorities() (authorities []*x509.Certificate, err error) {
+	for block, rest := pem.Decode([]byte(c.CACertificate)); block != nil; block, rest = pem.Decode(rest) {
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, authority)
 	}
-	return authority.CheckSignature(x509.ECDSAWithSHA256, message, signature)
+	if len(authorities) == 0 {
+		return nil, errors.New("ca_certificate in the cluster file is not a PEM certificate")
+	}
+	return authorities, nil
+}
+
+// VerifyAuthoritySignature returns an error unless one of the cluster's certificate authorities signed message.
+func (c *Cluster) VerifyAuthoritySignature(message, signature []byte) error {
+	authorities, err := c.ParseAuthorities()
+	for _, authority := range authorities {
+		if err = authority.CheckSignature(x509.ECDSAWithSHA256, message, signature); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // RevokeNode moves name from the servers to RevokedNodes.

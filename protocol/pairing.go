@@ -58,6 +58,16 @@ func (p *Pairing) UnmarshalText(text []byte) error {
 // FormatDeviceKey returns the text that a patient enters in the portal: the key and its checksum in hexadecimal.
 func FormatDeviceKey(key PublicKey) string { return hex.EncodeToString(appendChecksum(key)) }
 
+// ParseDeviceKey reverses FormatDeviceKey. It ignores case and white space.
+func ParseDeviceKey(text string) (PublicKey, error) {
+	data, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
+	key := PublicKey(data[:max(0, len(data)-checksumSize)])
+	if err != nil || key.Algorithm() == 0 || !hasChecksum(data) {
+		return nil, errors.New("device key is malformed or mistyped, expected the hexadecimal digits of a public key and its checksum")
+	}
+	return key, nil
+}
+
 // EncodeMandateRequest returns the bytes that a device signs to list the
 // patient's mandates that name it. deviceKey must have a known algorithm.
 func EncodeMandateRequest(cluster ClusterID, patient PatientID, deviceKey PublicKey) []byte {

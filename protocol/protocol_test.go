@@ -46,19 +46,19 @@ func FuzzParsePayload(f *testing.F) {
 func FuzzParseDeviceMessage(f *testing.F) {
 	key := newTestKey(f, Ed25519).PublicKey()
 	assignment := Assignment{Task: Task{Scope: testScope, Model: []byte("model"), ParentModelHash: sha256.Sum256([]byte("model"))}}
-	f.Add((&CheckIn{Key: key, Proof: make([]byte, MACSize)}).Append(nil))
+	f.Add((&SessionCheckIn{Studies: []StudyCheckIn{{Study: 1}}, Key: key, Proof: make([]byte, MACSize)}).Append(nil))
 	f.Add((&Upload{Key: key, Payload: []byte{1, 2}}).Append(nil))
-	f.Add(assignment.Append(assignment.AppendPrefix(nil)))
+	f.Add((&SessionReply{Outcomes: []StudyOutcome{{Assignment: &assignment}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if checkIn, err := ParseCheckIn(data); err == nil {
-			require.Equal(t, data, checkIn.Append(nil))
+		if checkIn, rest, err := ParseSessionCheckIn(data); err == nil {
+			require.Equal(t, data, append(checkIn.Append(nil), rest...))
 		}
 		if upload, err := ParseUpload(data); err == nil {
 			require.Equal(t, data, upload.Append(nil))
 			require.LessOrEqual(t, len(data)-len(upload.Payload), MaxUploadHeaderSize)
 		}
-		if assignment, err := ParseAssignment(data); err == nil {
-			require.Equal(t, data, assignment.Append(assignment.AppendPrefix(nil)))
+		if reply, err := ParseSessionReply(data); err == nil {
+			require.Equal(t, data, reply.Append(nil))
 		}
 	})
 }

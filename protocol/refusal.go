@@ -58,6 +58,8 @@ type Refusal struct {
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
 	// Appointment replaces the device's previous one for the study. If it is nil, that one stands.
 	Appointment *Appointment `json:"appointment,omitempty"`
+	// Aggregator, unless empty, names the server to which the device sends its check-in at once, without FollowsRedirect.
+	Aggregator string `json:"aggregator,omitempty"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Message) }

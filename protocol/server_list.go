@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -31,6 +32,8 @@ type ServerList struct {
 	Ledgers, Aggregators []Server
 	// Revocations are unverified after ParseServerList.
 	Revocations []NodeRevocation
+	// Sequence, unless 0, is that of the sender's statement. A client with a lower one fetches the statement.
+	Sequence uint64
 }
 
 // ListServers returns the servers of the cluster file.
@@ -38,7 +41,8 @@ func (c *Cluster) ListServers() ServerList {
 	return ServerList{Ledgers: slices.Concat(c.Ledgers, c.Gateways), Aggregators: c.Aggregators}
 }
 
-// EncodeEntries returns the sorted ledgers as "ledger NAME ADDRESS", the revocations as "revoked NAME SIGNATURE", and the sorted aggregators.
+// EncodeEntries returns the sorted ledgers as "ledger NAME ADDRESS", any "statement sequence NUMBER",
+// the revocations as "revoked NAME SIGNATURE", the sorted aggregators, and their sorted sites as "site NAME SITE".
 func (l ServerList) EncodeEntries() []string {
 	encodeEntries := func(role string, servers []Server) (entries []string) {
 		for _, server := range servers {
@@ -48,10 +52,19 @@ func (l ServerList) EncodeEntries() []string {
 		return entries
 	}
 	entries := encodeEntries("ledger", l.Ledgers)
+	if l.Sequence > 0 {
+		entries = append(entries, fmt.Sprint("statement sequence ", l.Sequence))
+	}
 	for _, revocation := range l.Revocations {
 		entries = append(entries, "revoked "+revocation.Name+" "+base64.StdEncoding.EncodeToString(revocation.Signature))
 	}
-	return append(entries, encodeEntries("aggregator", l.Aggregators)...)
+	var sites []Server
+	for _, server := range slices.Concat(l.Ledgers, l.Aggregators) {
+		if server.Site != "" {
+			sites = append(sites, Server{Name: server.Name, Address: server.Site})
+		}
+	}
+	return slices.Concat(entries, encodeEntries("aggregator", l.Aggregators), encodeEntries("site", sites))
 }
 
 // EncodeHeader returns as many entries as fit in MaxServerListSize, separated by commas.
@@ -71,11 +84,19 @@ func ParseServerList(encoded string) (list ServerList, err error) {
 			return list, fmt.Errorf("server list has the entry %.100q, expected ROLE NAME ADDRESS", entry)
 		case fields[0] == "ledger":
 			list.Ledgers = append(list.Ledgers, Server{Name: fields[1], Address: fields[2]})
+		case fields[0] == "statement":
+			list.Sequence, _ = strconv.ParseUint(fields[2], 10, 64) // It is only a hint.
 		case fields[0] == "revoked":
 			signature, _ := base64.StdEncoding.DecodeString(fields[2]) // A malformed signature fails verification.
 			list.Revocations = append(list.Revocations, NodeRevocation{Name: fields[1], Signature: signature})
 		case fields[0] == "aggregator":
 			list.Aggregators = append(list.Aggregators, Server{Name: fields[1], Address: fields[2]})
+		case fields[0] == "site":
+			for _, servers := range [][]Server{list.Ledgers, list.Aggregators} {
+				if index := slices.IndexFunc(servers, func(server Server) bool { return server.Name == fields[1] }); index >= 0 {
+					servers[index].Site = fields[2]
+				}
+			}
 		}
 	}
 	return list, nil

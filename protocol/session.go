@@ -34,6 +34,9 @@ const (
 	// EncodingBLAKE3 is Upload.UsesBLAKE3.
 	EncodingBLAKE3
 
+	// FollowsRedirect is no encoding. A check-in with it may get a refusal with Refusal.Aggregator.
+	FollowsRedirect Encodings = 1 << 7
+
 	// AllEncodings are those that this release supports.
 	AllEncodings = EncodingCompactUpdates | EncodingRoundedModels | EncodingBLAKE3
 )
@@ -44,8 +47,10 @@ type TermsPrefix = [8]byte
 // SessionCheckIn asks for a turn in each of a device's studies.
 type SessionCheckIn struct {
 	Key PublicKey
-	// Proof is the signature of SignedBytes, or the token of an earlier reply to Key.
+	// Proof is the signature of SignedBytes, or the token of an earlier reply to Key. It is empty on a connection that Key has authenticated.
 	Proof []byte
+	// ConnectionDevice is not encoded. A server sets it to the fingerprint of the key that has authenticated the connection, if any.
+	ConnectionDevice ID
 	// StayMs is the rest of the device's execution window, or AlwaysOn.
 	StayMs uint32
 	// Encodings are those that the device supports.
@@ -119,8 +124,8 @@ func validateKeyProof(key PublicKey, proof []byte) error {
 	switch {
 	case key.Algorithm() == 0:
 		return errKeyFormat
-	case len(proof) != MACSize && len(proof) != SignatureSize:
-		return fmt.Errorf("check-in proof has %d bytes, expected a token of %d or a signature of %d", len(proof), MACSize, SignatureSize)
+	case len(proof) != 0 && len(proof) != MACSize && len(proof) != SignatureSize:
+		return fmt.Errorf("check-in proof has %d bytes, expected none, a token of %d or a signature of %d", len(proof), MACSize, SignatureSize)
 	}
 	return nil
 }

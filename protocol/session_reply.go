@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -32,6 +33,12 @@ type StudyOutcome struct {
 	Encodings Encodings
 	// Assignment repeats the reply's Token and TimeMs and the outcome's Appointment, which are encoded only once.
 	Assignment *Assignment
+}
+
+// NewRefusal returns the error of an outcome without an Assignment.
+func (o *StudyOutcome) NewRefusal() *Refusal {
+	message := fmt.Sprint("the next appointment is in ", time.Duration(o.Appointment.DelayMs)*time.Millisecond)
+	return &Refusal{Code: o.Code, Message: message, RetryAfterMs: int64(o.Appointment.DelayMs), Appointment: &o.Appointment}
 }
 
 // AppendHeader appends the part of the response body that precedes the outcomes.

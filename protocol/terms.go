@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // Terms hold everything that a patient relies on. A grant signs the hash of their encoding.
@@ -13,6 +15,12 @@ type Terms struct {
 	Fields  []Field `json:"fields"`
 	// Criteria must all hold for a record to be eligible.
 	Criteria []Criterion `json:"criteria,omitempty"`
+	// Columns declare each column of Fields and Criteria. Terms of format 1 have none. ParseTerms sorts them by name.
+	Columns []cells.Column `json:"columns,omitempty"`
+	// ModelGraph is zero unless the study's model has a graph.
+	ModelGraph ModelGraph `json:"model_graph,omitzero"`
+	// Samples is zero unless the columns are computed from samples.
+	Samples SampleTable `json:"samples,omitzero"`
 	// Compensation is per included update, in minor units of Currency.
 	Compensation uint64 `json:"compensation"`
 	Currency     string `json:"currency"`
@@ -33,13 +41,15 @@ type Field struct {
 // Criterion compares a column with a constant.
 type Criterion struct {
 	Column string `json:"column"`
-	// Operator is one of = != < <= > >=. The last four require a decimal Value.
+	// Operator is one of = != < <= > >=. The last four require a decimal Value, or a date for a column of dates.
 	Operator string `json:"operator"`
-	// Value may have the quotes of QuoteCode.
+	// Value may be a code in double quotes, in terms of format 1.
 	Value string `json:"value"`
-	// IsNumeric makes a Value such as 2.5 equal to the cell 2.50. It is not encoded: ParseTerms sets it unless
-	// the terms have NewCodeCriterion for the column.
+	// IsNumeric makes a Value such as 2.5 equal to the cell 2.50. It is not encoded: ParseTerms sets it for
+	// terms of format 1, unless they have NewCodeCriterion for the column.
 	IsNumeric bool `json:"is_numeric,omitempty"`
+	// Declaration is that of Column. ParseTerms sets it for terms of format 2.
+	Declaration *cells.Column `json:"-"`
 }
 
 // Text is what a patient reads, in one language.
@@ -138,10 +148,24 @@ func (t *Terms) Clone() *Terms {
 	for i, field := range t.Fields {
 		clone.Fields[i].Columns = slices.Clone(field.Columns)
 	}
+	clone.Columns, clone.Samples.Sources = slices.Clone(t.Columns), slices.Clone(t.Samples.Sources)
+	for i, column := range t.Columns {
+		clone.Columns[i] = cloneColumn(column)
+	}
+	for i, criterion := range t.Criteria {
+		if criterion.Declaration != nil {
+			clone.Criteria[i].Declaration = new(cloneColumn(*criterion.Declaration))
+		}
+	}
 	for i, text := range t.Texts {
 		clone.Texts[i].FieldLabels = maps.Clone(text.FieldLabels)
 	}
 	return &clone
+}
+
+func cloneColumn(column cells.Column) cells.Column {
+	column.Values, column.MissingCodes = slices.Clone(column.Values), slices.Clone(column.MissingCodes)
+	return column
 }
 
 // cloneSorted returns a copy whose lists are in canonical order.
@@ -150,6 +174,12 @@ func (t *Terms) cloneSorted() *Terms {
 	slices.SortFunc(sorted.Fields, func(a, b Field) int { return cmp.Compare(a.Name, b.Name) })
 	for _, field := range sorted.Fields {
 		slices.Sort(field.Columns)
+	}
+	cells.SortColumns(sorted.Columns)
+	sorted.Samples.sortSources()
+	for _, column := range sorted.Columns {
+		slices.Sort(column.Values)
+		slices.Sort(column.MissingCodes)
 	}
 	slices.SortFunc(sorted.Criteria, func(a, b Criterion) int {
 		return cmp.Or(cmp.Compare(a.Column, b.Column), cmp.Compare(a.Operator, b.Operator), cmp.Compare(a.Value, b.Value))

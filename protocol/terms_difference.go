@@ -22,7 +22,7 @@ const (
 // Difference is one value that differs between two terms. An absent value is empty.
 type Difference struct {
 	// Key is purpose, currency, compensation, min_contributor_count, privacy.budget,
-	// privacy.charge, criteria, fields.NAME, or texts.LANGUAGE followed by .title,
+	// privacy.charge, criteria, fields.NAME, columns.NAME, samples.rows, samples.columns.NAME, or texts.LANGUAGE followed by .title,
 	// .description, .purpose or .fields.NAME. The key "language" is that of the original text.
 	Key  string         `json:"key"`
 	Old  string         `json:"old"`
@@ -57,6 +57,9 @@ func ListDifferences(previous, next *Terms) []Difference {
 	list.compareValues("purpose", previous.Purpose, next.Purpose, DifferenceWidening)
 	list.compareFields(previous, next)
 	list.compareValues("criteria", formatCriteria(previous.Criteria), formatCriteria(next.Criteria), DifferenceWidening)
+	list.compareDeclarations(previous, next)
+	list.compareSamples(previous.Samples, next.Samples)
+	list.compareValues("model_graph", previous.ModelGraph, next.ModelGraph, DifferenceWidening)
 	list.compareValues("currency", previous.Currency, next.Currency, DifferenceWidening)
 	list.compareValues("compensation", previous.Compensation, next.Compensation, selectKind(next.Currency == previous.Currency && next.Compensation > previous.Compensation))
 	list.compareValues("min_contributor_count", previous.MinContributorCount, next.MinContributorCount, selectKind(next.MinContributorCount > previous.MinContributorCount))
@@ -99,10 +102,7 @@ func (l *differenceList) compareFields(previous, next *Terms) {
 
 // includesColumns requires sorted columns. Unlisted columns may be any.
 func (f Field) includesColumns(other Field) bool {
-	return len(f.Columns) == 0 || len(other.Columns) > 0 && !slices.ContainsFunc(other.Columns, func(column string) bool {
-		_, found := slices.BinarySearch(f.Columns, column)
-		return !found
-	})
+	return len(f.Columns) == 0 || len(other.Columns) > 0 && includesAll(f.Columns, other.Columns)
 }
 
 // formatColumns gives distinct lists distinct strings, and the zero Field the empty one.
@@ -110,11 +110,7 @@ func (f Field) formatColumns() string {
 	if f.Name != "" && len(f.Columns) == 0 {
 		return "(columns not listed)"
 	}
-	quoted := make([]string, len(f.Columns))
-	for i, column := range f.Columns {
-		quoted[i] = quoteOperand(column)
-	}
-	return strings.Join(quoted, ", ")
+	return joinOperands(f.Columns)
 }
 
 // formatCriteria gives distinct lists distinct strings.

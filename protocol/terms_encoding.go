@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -19,8 +18,11 @@ func (t *Terms) Marshal() ([]byte, error) {
 	if err := t.Validate(); err != nil {
 		return nil, err
 	}
-	sorted := t.cloneSorted()
-	out := appendText(appendPrefixed(nil, termsTag), t.Purpose)
+	sorted, tag := t.cloneSorted(), termsTag
+	if len(t.Columns) > 0 {
+		tag = typedTermsTag
+	}
+	out := appendText(appendPrefixed(nil, tag), t.Purpose)
 	out = appendText(bigEndian.AppendUint64(out, t.Compensation), t.Currency)
 	out = bigEndian.AppendUint32(out, t.MinContributorCount)
 	out = bigEndian.AppendUint64(bigEndian.AppendUint64(out, t.Privacy.Budget), t.Privacy.Charge)
@@ -39,6 +41,9 @@ func (t *Terms) Marshal() ([]byte, error) {
 		}
 		return out
 	})
+	if tag == typedTermsTag {
+		out = sorted.appendTypedParts(out)
+	}
 	if err := validateTermsSize(out); err != nil {
 		return nil, err
 	}
@@ -59,13 +64,18 @@ func ParseTerms(document []byte) (*Terms, error) {
 	}
 	in, t := cryptobyte.String(document), new(Terms)
 	var tag string
-	if !readString(&in, &tag) || tag != termsTag {
-		return nil, fmt.Errorf("terms document has the domain tag %.40q, expected %q", tag, termsTag)
+	if !readString(&in, &tag) || tag != termsTag && tag != typedTermsTag {
+		return nil, fmt.Errorf("terms document has the domain tag %.40q, expected %q or %q", tag, termsTag, typedTermsTag)
 	}
 	if !readText(&in, &t.Purpose) || !in.ReadUint64(&t.Compensation) || !readText(&in, &t.Currency) ||
 		!in.ReadUint32(&t.MinContributorCount) || !in.ReadUint64(&t.Privacy.Budget) || !in.ReadUint64(&t.Privacy.Charge) ||
 		!readList(&in, &t.Fields, readField) || !readList(&in, &t.Criteria, readCriterion) || !readList(&in, &t.Texts, t.readLabels) {
 		return nil, fmt.Errorf("terms document of %d bytes is truncated", len(document))
+	}
+	if tag == typedTermsTag {
+		if err := t.readTypedParts(&in); err != nil {
+			return nil, err
+		}
 	}
 	canonical, err := t.Marshal()
 	if err != nil {
@@ -74,9 +84,7 @@ func ParseTerms(document []byte) (*Terms, error) {
 	if !bytes.Equal(canonical, document) {
 		return nil, errors.New("terms document is not canonical: it has an unsorted list or trailing bytes")
 	}
-	for i, c := range t.Criteria {
-		t.Criteria[i].IsNumeric = c.MayBeCode() && !slices.Contains(t.Criteria, NewCodeCriterion(c.Column))
-	}
+	t.attachDeclarations()
 	return t, nil
 }
 

@@ -27,8 +27,8 @@ func newExampleTerms() *Terms {
 }
 
 // readDocumentedVectors returns the hexadecimal columns of the vectors in the documentation.
-func readDocumentedVectors(t *testing.T) (vectors [][]byte) {
-	page, err := os.ReadFile("../docs/terms.md")
+func readDocumentedVectors(t *testing.T, pageName string) (vectors [][]byte) {
+	page, err := os.ReadFile("../docs/reference/" + pageName)
 	require.NoError(t, err)
 	for _, block := range regexp.MustCompile("(?s)```hex\n(.*?)```").FindAllSubmatch(page, -1) {
 		vector, err := hex.AppendDecode(nil, regexp.MustCompile(`#.*|\s`).ReplaceAll(block[1], nil))
@@ -52,7 +52,7 @@ func TestTermsAndGrantMatchTheDocumentedVectors(t *testing.T) {
 	}
 	payload, err := grant.Marshal()
 	require.NoError(t, err)
-	require.Equal(t, readDocumentedVectors(t), [][]byte{document, payload})
+	require.Equal(t, readDocumentedVectors(t, "terms.md"), [][]byte{document, payload})
 
 	parsedTerms, err := ParseTerms(document)
 	require.NoError(t, err)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // Limits of Terms. Sizes are in bytes.
@@ -36,7 +38,7 @@ func (t *Terms) Validate() error {
 	if err := t.GetScope().Validate(); err != nil {
 		return err
 	}
-	return cmp.Or(t.validateColumns(), t.validateCriteria(), t.Privacy.validateAmounts(), t.validateTexts())
+	return cmp.Or(t.validateColumns(), t.validateCriteria(), t.validateDeclarations(), t.validateSamples(), t.Privacy.validateAmounts(), t.validateTexts())
 }
 
 // ValidateText returns an error unless value is UTF-8 of minSize to maxSize bytes.
@@ -77,12 +79,15 @@ func (t *Terms) validateCriteria() error {
 			return err
 		}
 		isOrdering := c.IsOrdering()
+		isDate := slices.ContainsFunc(t.Columns, func(column cells.Column) bool { return column.Type == cells.TypeDate && column.Name == c.Column })
 		switch {
 		case !isOrdering && c.Operator != "=" && c.Operator != "!=":
 			return fmt.Errorf("criterion on column %q has the operator %.16q, expected one of = != < <= > >=", c.Column, c.Operator)
-		case isOrdering && !decimalPattern.MatchString(c.Value):
+		case isDate && !cells.IsDate(c.Value):
+			return fmt.Errorf("criterion on column %q has the value %q, expected a date in the form 2024-03-31", c.Column, c.Value)
+		case isOrdering && !isDate && !decimalPattern.MatchString(c.Value):
 			return fmt.Errorf("criterion on column %q has the value %q, expected a decimal number for the operator %s", c.Column, c.Value, c.Operator)
-		case slices.Contains(t.Criteria[:i], c):
+		case slices.ContainsFunc(t.Criteria[:i], c.HasSameText):
 			return fmt.Errorf("criterion on column %q is listed twice", c.Column)
 		}
 	}

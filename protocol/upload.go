@@ -18,7 +18,7 @@ const (
 	blake3Flag = 0x80
 )
 
-// Upload carries one signed update.
+// Upload carries one update. It needs no Signature on a connection that Key has authenticated.
 type Upload struct {
 	Study           uint32
 	Round           uint64
@@ -33,11 +33,24 @@ type Upload struct {
 	Payload []byte
 	// ScaleExponent divides the quantization step of Payload by that power of two.
 	ScaleExponent uint8
-	// QueryKind is that of the Task. It is signed, and absent from the body: the signature
-	// of a device that has trained is therefore invalid in the round of a query.
+	// QueryKind is that of the Task. It is signed, or else hashed into the place of the signature, and ParseUpload does
+	// not set it. The upload of a device that has trained is therefore invalid in the round of a query.
 	QueryKind string
 	// UsesBLAKE3 replaces SHA-256 as the signed hash of Payload, which is faster for a large one. It requires EncodingBLAKE3.
 	UsesBLAKE3 bool
+	// ConnectionDevice is that of SessionCheckIn.
+	ConnectionDevice ID
+}
+
+// IsSigned reports whether Signature is set. No valid signature starts with 32 zero bytes.
+func (u *Upload) IsSigned() bool { return Hash(u.Signature[:]) != Hash{} }
+
+// encodeAbsentSignature returns zeros, which for a query end with the SHA-256 of its kind.
+func (u *Upload) encodeAbsentSignature() (field [SignatureSize]byte) {
+	if u.QueryKind != "" {
+		*(*Hash)(field[len(Hash{}):]) = sha256.Sum256([]byte(u.QueryKind))
+	}
+	return field
 }
 
 // MaxUploadHeaderSize bounds the bytes that precede the payload.
@@ -59,6 +72,14 @@ func (u *Upload) appendSignedFields(out []byte) []byte {
 // SignedBytes returns the message that Signature signs. It hashes Payload.
 func (u *Upload) SignedBytes(cluster ClusterID) []byte {
 	return u.EncodeSignedMessage(cluster, u.HashPayload([][]byte{u.Payload}))
+}
+
+// IsAuthentic reports whether Key has signed the upload, or else has authenticated its connection. payloadParts replace Payload.
+func (u *Upload) IsAuthentic(cluster ClusterID, payloadParts [][]byte, verify func(SignedMessage) bool) bool {
+	if !u.IsSigned() {
+		return u.ConnectionDevice == u.Key.Fingerprint() && u.Signature == u.encodeAbsentSignature()
+	}
+	return verify(SignedMessage{Key: u.Key, Message: u.EncodeSignedMessage(cluster, u.HashPayload(payloadParts)), Signature: u.Signature[:]})
 }
 
 // HashPayload returns the hash to sign for the concatenation of parts. It ignores Payload.
@@ -85,7 +106,11 @@ func (u *Upload) EncodeSignedMessage(cluster ClusterID, payloadHash Hash) []byte
 // Append appends the request body.
 func (u *Upload) Append(out []byte) []byte {
 	out = appendPrefixed(u.appendSignedFields(out), u.Key)
-	out = append(append(out, u.Ticket[:]...), u.Signature[:]...)
+	signature := u.Signature
+	if signature == [SignatureSize]byte{} {
+		signature = u.encodeAbsentSignature()
+	}
+	out = append(append(out, u.Ticket[:]...), signature[:]...)
 	return append(out, u.Payload...)
 }
 

@@ -23,8 +23,6 @@ type Device struct {
 	DeviceKey     Key `json:"device_key"`
 	// Pairing is nil until the device is linked.
 	Pairing *protocol.Pairing `json:"pairing_code,omitempty"`
-	// RecordsColumns is set if FILE.columns has been kept since the device was first paired with its patient.
-	RecordsColumns bool `json:"records_columns,omitempty"`
 
 	path string
 }
@@ -42,7 +40,6 @@ func LoadDevice(path string) (*Device, error) {
 	if device.FormatVersion != deviceFormatVersion || device.DeviceKey.PrivateKey == nil {
 		return nil, fmt.Errorf("%s is not a device file: expected device_format_version %d and a device_key", path, deviceFormatVersion)
 	}
-	device.DeviceKey.hasUnrecordedMandates = device.Pairing != nil && !device.RecordsColumns
 	if device.Pairing != nil {
 		device.DeviceKey.pairedPatient = device.Pairing.Patient
 	}
@@ -90,7 +87,6 @@ func (f *File) LinkDevice(pairing protocol.Pairing) error {
 			return err
 		}
 	}
-	device.RecordsColumns = device.RecordsColumns || device.Pairing == nil || device.Pairing.Patient != pairing.Patient
 	device.Pairing = &pairing
 	return errors.Join(client.ResetSessionState(f.path), f.writeDevice(device))
 }

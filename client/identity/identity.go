@@ -91,11 +91,11 @@ func Load(path string) (*Identity, error) {
 func (i *Identity) IsRegistered() bool { return i.State.KeyGeneration > 0 }
 
 // BindCluster returns an error if the identity belongs to another cluster. An
-// identity of a cluster that was restored as this one keeps only its keys and its pending revocations.
+// identity of a cluster that was restored as this one keeps its keys and its outbox, and after a complete restore its mandates.
 func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 	if slices.Contains(cluster.PreviousIDs, i.ClusterID) {
+		i.updateState(func(state *client.PatientState) { state.FollowRestore(i.ClusterID, cluster) })
 		i.ClusterID = cluster.ID
-		i.updateState((*client.PatientState).ResetAfterRestore)
 	}
 	if i.ClusterID != cluster.ID {
 		return fmt.Errorf("identity belongs to cluster %s, but the cluster file describes %s", i.ClusterID, cluster.ID)
@@ -118,7 +118,7 @@ func (i *Identity) restorePatient(c *client.Client, locked *File) (*client.Patie
 	}
 	patient, err := c.RestorePatient(i.PatientID, i.PatientKey, i.getState())
 	if err == nil && i.path != "" {
-		patient.PersistStateWith(identityStore{i, c.Cluster(), locked})
+		patient.PersistStateWith(identityStore{i, c, locked})
 		patient.PersistAt(i.path)
 	}
 	return patient, err

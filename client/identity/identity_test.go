@@ -52,7 +52,9 @@ func TestPatientStateIsSavedPrivatelyThroughASymbolicLink(t *testing.T) {
 
 		loaded, err := identity.Load(path)
 		require.NoError(t, err)
-		require.Equal(t, revocation.GetPayload(), loaded.State.Unacknowledged[0].GetPayload())
+		reopened, err := loaded.NewPatient(c)
+		require.NoError(t, err)
+		require.True(t, reopened.GetState().IsRevocationPending(1))
 		require.Equal(t, created.DeviceKey.PublicKey(), loaded.DeviceKey.PublicKey())
 		require.True(t, created.PatientKey.PublicKey().Verify(revocation.GetPayload(), revocation.GetSignature()))
 		info, err := os.Stat(path)

@@ -12,7 +12,6 @@ import (
 // Key is a private key whose text form is the algorithm's name, a colon, and the seed in hexadecimal.
 type Key struct {
 	*protocol.PrivateKey
-	hasUnrecordedMandates bool
 	// devicePath is set for the key of a device file, and pairedPatient if that file was linked when it was loaded.
 	devicePath    string
 	pairedPatient protocol.PatientID
@@ -33,9 +32,6 @@ func (k Key) CheckPairing(patient protocol.PatientID) error {
 	}
 	return nil
 }
-
-// HasUnrecordedMandates reports whether the key is that of a device file which was paired by a release without FILE.columns.
-func (k Key) HasUnrecordedMandates() bool { return k.hasUnrecordedMandates }
 
 // MarshalText implements encoding.TextMarshaler.
 func (k Key) MarshalText() ([]byte, error) {

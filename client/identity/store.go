@@ -17,8 +17,8 @@ func NewSpendingStore(path string, patient protocol.PatientID) client.SpendingSt
 
 // identityStore keeps a patient's state in the identity file.
 type identityStore struct {
-	owner   *Identity
-	cluster *protocol.Cluster
+	owner  *Identity
+	client *client.Client
 	// file is set by OpenPatient.
 	file *File
 }
@@ -27,7 +27,7 @@ func (s identityStore) bindIdentity(stored *Identity) error {
 	if stored.PatientKey.PrivateKey == nil || stored.PatientKey.Seed() != s.owner.PatientKey.Seed() {
 		return fmt.Errorf("%s no longer holds the patient's key", s.owner.path)
 	}
-	return stored.BindCluster(s.cluster)
+	return stored.BindCluster(s.client.Cluster())
 }
 
 func (s identityStore) LoadState() (client.PatientState, error) {
@@ -44,6 +44,9 @@ func (s identityStore) UpdateState(lockTimeout time.Duration, update func(*clien
 		s.file.mutex.Lock()
 		defer s.file.mutex.Unlock()
 		if !s.file.isUnlocked {
+			if err := s.bindIdentity(s.owner); err != nil {
+				return err
+			}
 			s.owner.updateState(update)
 			return s.file.Save(s.owner)
 		}

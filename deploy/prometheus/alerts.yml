@@ -58,7 +58,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Replicas hold different records. See "Diverged replicas" in docs/recovery.md.
+          summary: Replicas hold different records. See "Diverged replicas" in docs/reference/recovery.md.
 
       - alert: FedfenceClockUnconfirmed
         expr: fedfence_replica_clock_confirmed == 0 and fedfence_replica_leader == 1
@@ -73,6 +73,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a stale view of consent, and refuses devices."
+
+      - alert: FedfenceUpdatesLost
+        expr: increase(fedfence_aggregator_lost_updates_total[10m]) > 0 or increase(fedfence_aggregator_lost_shares_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A round that {{ $labels.instance }} coordinated has lost accepted updates."
+
+      - alert: FedfenceUpdatesUnmirrored
+        expr: fedfence_aggregator_unmirrored_updates > 0 or increase(fedfence_aggregator_updates_accepted_alone_total[3m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds accepted updates without a mirror."
 
       - alert: FedfenceRoundLate
         # An aggregator with a stale view has not heard of rounds that ended.
@@ -115,6 +128,54 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+
+      - alert: FedfenceArchiveDetached
+        expr: max(fedfence_ledger_archive_attached and on (instance) fedfence_replica_leader == 1) == 0 and max(fedfence_ledger_archive_configured) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The log archive is not attached, so acknowledged writes may be only on the replicas' disks.
+
+      - alert: FedfenceArchiveSlow
+        expr: max(avg_over_time(fedfence_ledger_archive_lag_seconds[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Records wait more than 0.5 s for the log archive.
+
+      - alert: FedfenceArchiveFailing
+        expr: fedfence_ledger_archive_failing == 1 or fedfence_ledger_archive_configured < on () group_left max(fedfence_ledger_archive_configured)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the log archive. 'fedfence status' says why."
+
+      - alert: FedfenceArchiveUnverified
+        expr: time() - max(fedfence_ledger_archive_verified_timestamp_seconds) > 35 * 86400 and max(fedfence_ledger_archive_configured) == 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "'fedfence archive verify' has not succeeded for 35 days, or never has."
+
+      - alert: FedfenceWitnessHalted
+        expr: max(fedfence_ledger_witness_halted_replicas) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The witness has seen a fork or an invalid record. 'fedfence status' names the position."
+
+      - alert: FedfenceWitnessNotConfirming
+        # In a steady stream of writes the last records are always unconfirmed, so this asks whether the count has ever fallen.
+        expr: min(min_over_time(fedfence_ledger_witness_unconfirmed_records[5m])) > 0 and max(resets(fedfence_ledger_witness_unconfirmed_records[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No majority of the witness is cosigning, so patients see their revocations as unconfirmed.
+
+      - alert: FedfenceWitnessReplicaInactive
+        expr: min(fedfence_ledger_witness_inactive_replicas) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica of the witness is not cosigning. 'fedfence status' says why."
 
       - alert: FedfenceBackupOld
         # Each backup reports to one replica, which may restart or stop. The value is 0 before the first.

@@ -6,8 +6,6 @@ package audit
 import (
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
@@ -23,21 +21,18 @@ type Checkpoint struct {
 
 // SignCheckpoint returns a c2sp.org/tlog-checkpoint note. Its origin is the signer's name.
 func SignCheckpoint(signer note.Signer, checkpoint Checkpoint) ([]byte, error) {
-	return note.Sign(&note.Note{Text: formatCheckpoint(signer.Name(), checkpoint)}, listSigners(signer)...)
+	return note.Sign(&note.Note{Text: protocol.FormatCheckpoint(signer.Name(), checkpoint.Size, checkpoint.Root)}, listSigners(signer)...)
 }
 
-func formatCheckpoint(origin string, checkpoint Checkpoint) string {
-	return fmt.Sprintf("%s\n%d\n%s\n", origin, checkpoint.Size, checkpoint.Root)
-}
-
-// Verifier checks the checkpoints, receipts and exports of one cluster.
+// Verifier checks the checkpoints, receipts and exports of a cluster and its predecessors.
 type Verifier struct {
-	cluster protocol.ClusterID
-	// firstCluster began the ledger. It differs from cluster after a restore.
+	// firstCluster began the ledger.
 	firstCluster protocol.ClusterID
-	// clusters has both, and every other ID of the cluster file.
+	// clusters has every ID of the cluster file.
 	clusters []protocol.ClusterID
 	keys     *keyring
+	// Witness, unless nil, is the one whose cosignatures Receipt.Cosigning reports. NewVerifier takes it from the description.
+	Witness *protocol.Witness
 }
 
 // NewVerifier trusts only the IDs, the checkpoint keys and the certificate authority in description.
@@ -47,7 +42,7 @@ func NewVerifier(description *protocol.Cluster) (*Verifier, error) {
 		return nil, err
 	}
 	clusters := slices.Concat(description.PreviousIDs, []protocol.ClusterID{description.ID})
-	return &Verifier{cluster: description.ID, firstCluster: clusters[0], clusters: clusters, keys: keys}, nil
+	return &Verifier{firstCluster: clusters[0], clusters: clusters, keys: keys, Witness: description.Witness}, nil
 }
 
 // OpenCheckpoint verifies and parses a signed checkpoint.
@@ -61,12 +56,8 @@ func (v *Verifier) openCheckpoint(signed []byte) (Checkpoint, checkpointKey, err
 	if err != nil {
 		return Checkpoint{}, key, err
 	}
-	if lines := strings.Split(text, "\n"); len(lines) == 4 {
-		size, sizeErr := strconv.ParseUint(lines[1], 10, 62)
-		root, rootErr := tlog.ParseHash(lines[2])
-		if checkpoint := (Checkpoint{size, root}); sizeErr == nil && rootErr == nil && formatCheckpoint(key.Name(), checkpoint) == text {
-			return checkpoint, key, key.checkTreeSize(size)
-		}
+	if origin, size, root, isCheckpoint := protocol.ParseCheckpoint(text); isCheckpoint && origin == key.Name() {
+		return Checkpoint{size, root}, key, key.checkTreeSize(size)
 	}
 	return Checkpoint{}, key, fmt.Errorf("signed note is not a checkpoint: expected three lines with origin %s, a size and a root hash", key.Name())
 }

@@ -23,6 +23,7 @@ type configSummary struct {
 	Encoding string
 	// CompensationBudget is 0 for no limit.
 	CompensationBudget, MaxContributorCount uint64
+	DurationMs                              uint32
 }
 
 // summarizeConfig returns nil if config is nil.
@@ -36,7 +37,7 @@ func summarizeConfig(config *fedfencev1.RoundConfig, defaultBudget uint64) *conf
 	}
 	config.MaxWeight, config.CompensationBudget = max(config.GetMaxWeight(), 1), cmp.Or(config.GetCompensationBudget(), defaultBudget)
 	encoding, _ := proto.MarshalOptions{Deterministic: true}.Marshal(config) // A message that was parsed is valid.
-	return &configSummary{string(encoding), config.GetCompensationBudget(), consent.GetMaxContributorCount(config)}
+	return &configSummary{string(encoding), config.GetCompensationBudget(), consent.GetMaxContributorCount(config), config.GetDurationMs()}
 }
 
 // approveConfig requires an approval to name a changed configuration, and a budget above the default that is new in its currency.

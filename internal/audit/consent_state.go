@@ -15,6 +15,9 @@ import (
 // state is the auditor's own copy of keys, terms, consent, budgets and version chains. With the
 // ledger it shares the syntax of commands and the coverage rule, but no state transition.
 type state struct {
+	// ArchiveEventCount records are LogArchiveEvents, which alone may precede the benchmark mark.
+	ArchiveEventCount uint64
+
 	Cluster protocol.ClusterID
 	// PreviousClusters are those that the restores so far have replaced.
 	PreviousClusters []protocol.ClusterID
@@ -24,9 +27,11 @@ type state struct {
 	Credentials      credentialState
 	Nodes            nodeState
 	Patients         map[protocol.PatientID]*patientState
+	// UnreconciledRegistrars are those for whom grants wait after a restore.
+	UnreconciledRegistrars []string
 	// Studies is indexed by study ID minus 1.
 	Studies []*studyState
-	// Revocations holds their write IDs, and those of key authorizations. A grant cannot recur, because it falsifies its own precondition.
+	// Revocations holds their write IDs, and those of key authorizations and device writes. A grant cannot recur, because it falsifies its own precondition.
 	Revocations map[protocol.Hash]struct{}
 	statement   *Statement
 	Summary     Summary
@@ -37,8 +42,12 @@ type patientState struct {
 	KeyGeneration     uint32
 	RevokeAllPosition uint64
 	IsClosed          bool
-	// AuthorizedFingerprints are those of the keys that are authorized in KeyGeneration.
-	AuthorizedFingerprints []protocol.ID
+	// KeyPosition is that of the record that registered Key.
+	KeyPosition uint64
+	// AuthorizedKeys are those of KeyGeneration.
+	AuthorizedKeys []authorizedKey
+	// RemovedDevices holds fingerprints.
+	RemovedDevices map[protocol.ID]bool
 	// Studies is in ID order.
 	Studies []studyConsent
 }
@@ -85,8 +94,8 @@ func (s *state) applyEntry(entry Entry) (err error) {
 	if credential := record.GetCommand().GetCredential(); credential != nil {
 		s.Credentials.registerCredential(credential)
 	}
-	if (entry.Payload != nil || record.GetCommand().GetRestore() != nil) && entry.cluster != s.Cluster {
-		return fmt.Errorf("record names cluster %v, expected %v", entry.cluster, s.Cluster)
+	if err := cmp.Or(s.checkNamedCluster(entry), s.checkValidity(entry)); err != nil {
+		return err
 	}
 	var expected effect
 	switch kind := record.GetCommand().GetKind().(type) {
@@ -94,21 +103,17 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		if s.Patients[entry.Patient] != nil {
 			return errors.New("patient is already enrolled")
 		}
-		s.Patients[entry.Patient], expected.keyGeneration = &patientState{Key: kind.Enroll.GetPublicKey(), KeyGeneration: 1}, 1
+		s.Patients[entry.Patient], expected.keyGeneration = &patientState{Key: kind.Enroll.GetPublicKey(), KeyGeneration: 1, KeyPosition: record.GetPosition()}, 1
 	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_KeyAuthorization,
-		*fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
+		*fedfencev1.Command_DeviceLink, *fedfencev1.Command_DeviceRemoval, *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
 		expected, err = s.changeConsent(entry)
 	case *fedfencev1.Command_Restore:
-		for _, patient := range s.Patients {
-			s.endMandates(patient, protocol.AllStudies, record.GetPosition())
-		}
-		s.PreviousClusters = append(s.PreviousClusters, s.Cluster)
-		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
-		s.Summary.RestoreCount++
-		if s.Nodes = (nodeState{}); s.FormatVersion >= quotaFormatVersion {
-			s.Credentials.resetCredentials()
-		}
+		err = s.applyRestore(kind.Restore, record.GetPosition())
+	case *fedfencev1.Command_ReconcileAccounts:
+		s.reconcileAccounts(record.GetCommand().GetActor())
 	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss: // They affect no rule.
+	case *fedfencev1.Command_LogArchiveEvent:
+		s.ArchiveEventCount++
 	case *fedfencev1.Command_RotateSecret:
 		err = s.Nodes.rotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_CreateStudy:
@@ -118,7 +123,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 	case *fedfencev1.Command_RevokeCredential:
 		s.Credentials.revokeCredentials(kind.RevokeCredential)
 	case *fedfencev1.Command_MarkBenchmarkCluster:
-		s.Summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), 1)
+		s.Summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), s.ArchiveEventCount+1)
 	default:
 		err = cmp.Or(s.Nodes.checkCoordinator(record.GetCommand()), s.changeStudy(record))
 	}
@@ -165,12 +170,16 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 	}
 	switch payload := entry.Payload.(type) {
 	case *protocol.KeyAuthorization:
-		patient.AuthorizedFingerprints = append(patient.AuthorizedFingerprints, payload.Key.Fingerprint())
+		patient.AuthorizedKeys = append(patient.AuthorizedKeys, authorizedKey{payload.Key.Fingerprint(), position})
 		return expected, s.recordWriteID(entry)
 	case *protocol.Grant:
 		return s.applyGrant(patient, payload, position)
-	case *protocol.Revocation:
-		if err := s.recordWriteID(entry); err != nil {
+	case *protocol.DeviceLink:
+		return expected, cmp.Or(patient.checkDevicesNotRemoved(payload.Key), s.recordWriteID(entry))
+	case *protocol.DeviceRemoval:
+		return effect{ended: s.removeDevice(patient, payload.Key.Fingerprint(), position)}, s.recordWriteID(entry)
+	case *protocol.Revocation, *protocol.NamedRevocation:
+		if err := cmp.Or(s.checkRevocation(entry), s.recordWriteID(entry)); err != nil {
 			return expected, err
 		}
 	}
@@ -179,23 +188,17 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 			return expected, fmt.Errorf("rotation is to key generation %d, expected %d", requested, patient.KeyGeneration+1)
 		}
 		patient.Key, patient.KeyGeneration = rotation.GetPublicKey(), patient.KeyGeneration+1
-		expected.keyGeneration, patient.AuthorizedFingerprints = patient.KeyGeneration, nil
+		expected.keyGeneration, patient.AuthorizedKeys, patient.KeyPosition = patient.KeyGeneration, nil, position
 	}
 	patient.IsClosed = patient.IsClosed || entry.Record.GetCommand().GetRegistrarRevoke().GetClosesAccount()
 	expected.ended = s.endMandates(patient, entry.StudyID, position)
 	return expected, nil
 }
 
-func (s *state) recordWriteID(entry Entry) error {
-	writeID := protocol.ComputeWriteID(entry.getSignedPayload().GetPayload())
-	if _, isRecorded := s.Revocations[writeID]; isRecorded {
-		return errors.New("signed write repeats an earlier record")
-	}
-	s.Revocations[writeID] = struct{}{}
-	return nil
-}
-
 func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, position uint64) (expected effect, err error) {
+	if len(s.UnreconciledRegistrars) > 0 && patient.RevokeAllPosition >= s.RestorePosition {
+		return expected, fmt.Errorf("grant precedes the reconciliation by the registrars %q", s.UnreconciledRegistrars)
+	}
 	if patient.IsClosed {
 		return expected, errors.New("grant follows the closure of the patient's account")
 	}
@@ -208,7 +211,7 @@ func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, positio
 	if study.State == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return expected, fmt.Errorf("study %d is closed", grant.Study)
 	}
-	if err := study.checkGrant(grant); err != nil {
+	if err := cmp.Or(study.checkGrant(grant), patient.checkDevicesNotRemoved(grant.DeviceKeys...)); err != nil {
 		return expected, fmt.Errorf("study %d: %w", grant.Study, err)
 	}
 	expected.ended = s.endMandates(patient, grant.Study, position)
@@ -261,7 +264,7 @@ func (s *state) checkLastVersions(receipt *Receipt) error {
 		claimed[last.GetStudyId()] = last.GetVersion()
 	}
 	for _, study := range s.Studies {
-		if receipt.StudyID != study.ID && receipt.StudyID != protocol.AllStudies {
+		if !receipt.affectsStudy(study.ID) {
 			continue
 		}
 		for _, mandate := range study.Mandates {

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // maxTextBytes admits the receipt of the largest manifest.
@@ -27,6 +29,9 @@ type Document struct {
 // HasRetiredKey reports whether a rotation has replaced the key that signed the document. Whoever
 // stole that key can sign any tree up to its last size, so only consistency with a later checkpoint is proof.
 func (d *Document) HasRetiredKey() bool { return d.key.isRetired }
+
+// GetClusterID returns the cluster whose key signed the document.
+func (d *Document) GetClusterID() protocol.ClusterID { return d.key.cluster }
 
 // IsExport reports whether ReplayExport accepts the document.
 func (d *Document) IsExport() bool { return d.records != nil }
@@ -55,7 +60,7 @@ func (v *Verifier) OpenDocument(source io.Reader) (document *Document, err error
 		lines = append(lines, bytes.TrimSpace(line), []byte("\n"))
 	}
 	switch text = bytes.Join(lines, nil); {
-	case bytes.HasPrefix(text, []byte(receiptHeaderPrefix)):
+	case bytes.HasPrefix(text, []byte(protocol.ProofHeaderPrefix)):
 		if document.Receipt, err = v.OpenReceipt(text); err == nil {
 			document.Checkpoint, document.key = document.Receipt.Checkpoint, document.Receipt.key
 		}

@@ -1,9 +1,9 @@
 package audit
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,8 +17,9 @@ const (
 	firstFormatVersion = 1
 	// reviewFormatVersion adds signed terms, review and privacy budgets.
 	reviewFormatVersion = 2
-	// quotaFormatVersion is the latest.
-	quotaFormatVersion = 3
+	quotaFormatVersion  = 3
+	// archiveFormatVersion is the latest.
+	archiveFormatVersion = 4
 )
 
 // PositionError names the first position at which a ledger is wrong.
@@ -47,14 +48,21 @@ type Entry struct {
 
 // getSignedPayload returns nil unless the patient signed the record.
 func (e Entry) getSignedPayload() *fedfencev1.SignedPayload {
-	command := e.Record.GetCommand()
-	return cmp.Or(command.GetGrant(), command.GetRevocation(), command.GetKeyAuthorization())
+	return statemachine.GetSignedWrite(e.Record.GetCommand())
 }
 
-// IsRevocation reports whether the record is a revocation, a key rotation or a restore.
+// IsRevocation reports whether the record is a revocation, a device removal, a key rotation or a restore.
 func (e Entry) IsRevocation() bool {
 	command := e.Record.GetCommand()
-	return command.GetRevocation() != nil || command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRestore() != nil
+	return command.GetRevocation() != nil || command.GetDeviceRemoval() != nil || command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRestore() != nil
+}
+
+// affectsStudy requires IsRevocation.
+func (e Entry) affectsStudy(studyID uint32) bool {
+	if e.Record.GetCommand().GetDeviceRemoval() != nil {
+		return slices.ContainsFunc(e.Record.GetEnded(), func(ended *fedfencev1.MandateRef) bool { return ended.GetStudyId() == studyID })
+	}
+	return e.StudyID == studyID || e.StudyID == protocol.AllStudies
 }
 
 // parseEntry makes the checks that need no earlier record.
@@ -63,14 +71,17 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	if err := proto.Unmarshal(leaf, entry.Record); err != nil {
 		return entry, fmt.Errorf("parse record: %w", err)
 	}
-	if version := entry.Record.GetFormatVersion(); version < firstFormatVersion || version > quotaFormatVersion {
-		return entry, fmt.Errorf("record has format_version %d, expected %d to %d", version, firstFormatVersion, quotaFormatVersion)
+	if version := entry.Record.GetFormatVersion(); version < firstFormatVersion || version > archiveFormatVersion {
+		return entry, fmt.Errorf("record has format_version %d, expected %d to %d", version, firstFormatVersion, archiveFormatVersion)
 	}
 	if actual := entry.Record.GetPosition(); actual != position {
 		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)
 	}
 	if command := entry.Record.GetCommand(); command != nil && entry.Record.GetFormatVersion() == firstFormatVersion {
 		statemachine.ClearLaterFields(command)
+	}
+	if version := entry.Record.GetFormatVersion(); version < archiveFormatVersion && statemachine.SubmitsTypedColumns(entry.Record.GetCommand()) {
+		return entry, fmt.Errorf("record has terms of format 2 and format_version %d, expected at least %d", version, archiveFormatVersion)
 	}
 	if signed := entry.getSignedPayload(); signed != nil {
 		if entry.Payload, err = protocol.ParsePayload(signed.GetPayload()); err != nil {
@@ -84,6 +95,8 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	switch payload := entry.Payload.(type) {
 	case *protocol.Grant:
 		entry.StudyID = payload.Study
+	case *protocol.NamedRevocation:
+		entry.StudyID = entry.Record.GetRevokedStudyId()
 	case *protocol.Revocation:
 		entry.StudyID = payload.Study
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"os"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -71,9 +72,9 @@ func appendFrame(out, data []byte) []byte {
 
 // AppendLeaf writes the next serialized record.
 func (w *ExportWriter) AppendLeaf(leaf []byte) error {
-	hash := tlog.RecordHash(leaf)
+	encoded, hash := AppendExportLeaf(w.writer.AvailableBuffer(), leaf)
 	w.tree.appendHash(hash)
-	_, err := w.writer.Write(append(appendFrame(w.writer.AvailableBuffer(), leaf), hash[:]...))
+	_, err := w.writer.Write(encoded)
 	return err
 }
 
@@ -135,6 +136,32 @@ func readLeaf(reader io.Reader, position uint64) (leaf []byte, hash tlog.Hash, e
 		err = &PositionError{Position: position, Err: err}
 	}
 	return leaf, hash, err
+}
+
+// IsExportFile reports whether path is a regular file that begins as an export does.
+func IsExportFile(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	prefix, _ := bufio.NewReader(file).Peek(len(exportHeaderPrefix)) // A short file is no export.
+	return string(prefix) == exportHeaderPrefix
+}
+
+// AppendExportLeaf appends a record in the encoding of an export, and returns its leaf hash.
+func AppendExportLeaf(out, leaf []byte) ([]byte, tlog.Hash) {
+	hash := tlog.RecordHash(leaf)
+	return append(appendFrame(out, leaf), hash[:]...), hash
+}
+
+// ReadExportLeaf reads the output of AppendExportLeaf for the record at position, and checks its leaf hash.
+func ReadExportLeaf(reader io.Reader, position uint64) ([]byte, error) {
+	leaf, _, err := readLeaf(reader, position)
+	return leaf, err
 }
 
 // ReadLeaves passes each serialized record of an export to handle. It checks only their leaf hashes.

@@ -132,7 +132,7 @@ func (f *fixture) generateKey(algorithm protocol.Algorithm) *protocol.PrivateKey
 }
 
 func (f *fixture) commitCommand(name string, command *fedfencev1.Command) {
-	if command.GetGrant() == nil && command.GetRevocation() == nil && command.GetKeyAuthorization() == nil {
+	if statemachine.GetSignedWrite(command) == nil {
 		if command.Actor = "actor"; command.GetEnroll() == nil {
 			command.RequestId = new(protocol.NewID())[:]
 		}

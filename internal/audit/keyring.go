@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/mod/sumdb/note"
@@ -39,6 +40,7 @@ func listSigners(signer note.Signer) []note.Signer {
 
 type checkpointKey struct {
 	note.Verifier
+	cluster     protocol.ClusterID
 	isRetired   bool
 	maxTreeSize uint64
 }
@@ -50,24 +52,28 @@ func (k checkpointKey) checkTreeSize(size uint64) error {
 	return nil
 }
 
-// keyring holds the checkpoint keys of a cluster file.
+// keyring holds the checkpoint keys of a cluster file, and those of its predecessors.
 type keyring struct {
 	description *protocol.Cluster
 	keys        []checkpointKey
 }
 
 func newKeyring(description *protocol.Cluster) (*keyring, error) {
-	current, err := note.NewVerifier(description.CheckpointKey)
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint_key in the cluster file: %w", err)
-	}
-	ring := &keyring{description, []checkpointKey{{Verifier: current}}}
-	for _, retired := range description.RetiredCheckpointKeys {
-		verifier, err := note.NewVerifier(retired.Key)
+	ring := &keyring{description: description}
+	for _, cluster := range append([]protocol.Cluster{*description}, description.Predecessors...) {
+		last, err := note.NewVerifier(cluster.CheckpointKey)
 		if err != nil {
-			return nil, fmt.Errorf("retired_checkpoint_keys in the cluster file: %w", err)
+			return nil, fmt.Errorf("checkpoint_key in the cluster file: %w", err)
 		}
-		ring.keys = append(ring.keys, checkpointKey{verifier, true, retired.MaxTreeSize})
+		// A predecessor may have signed records that the restore lost.
+		ring.keys = append(ring.keys, checkpointKey{last, cluster.ID, cluster.ID != description.ID, math.MaxUint64})
+		for _, retired := range cluster.RetiredCheckpointKeys {
+			verifier, err := note.NewVerifier(retired.Key)
+			if err != nil {
+				return nil, fmt.Errorf("retired_checkpoint_keys in the cluster file: %w", err)
+			}
+			ring.keys = append(ring.keys, checkpointKey{verifier, cluster.ID, true, retired.MaxTreeSize})
+		}
 	}
 	return ring, nil
 }
@@ -102,7 +108,7 @@ func (r *keyring) findKey(lines []note.Signature) checkpointKey {
 		data, _ := base64.StdEncoding.DecodeString(line.Base64) // note.Open has checked the encoding and the length.
 		if encoded, err := parseCertifiedKey(r.description, data[keyHashSize:]); err == nil && line.Name == certificateLineName {
 			verifier, _ := note.NewVerifier(encoded)
-			return checkpointKey{Verifier: verifier}
+			return checkpointKey{Verifier: verifier, cluster: r.description.ID}
 		}
 	}
 	return checkpointKey{}
@@ -125,14 +131,10 @@ func parseCertifiedKey(description *protocol.Cluster, encoded []byte) (string, e
 	return note.NewEd25519VerifierKey(origin, key)
 }
 
-// UpdateCheckpointKeys sets the current and the retired keys of description to those that follow from all of the ledger's rotations.
+// UpdateCheckpointKeys applies those of all the ledger's rotations that description lacks. A retired authority may have certified the others.
 func UpdateCheckpointKeys(description *protocol.Cluster, rotations []*fedfencev1.CheckpointKey) (err error) {
-	current := description.CheckpointKey
-	if retired := description.RetiredCheckpointKeys; len(retired) > 0 {
-		current = retired[0].Key
-	}
-	var retired []protocol.RetiredKey
-	for _, rotation := range rotations {
+	current, retired := description.CheckpointKey, slices.Clip(description.RetiredCheckpointKeys)
+	for _, rotation := range rotations[min(len(retired), len(rotations)):] {
 		retired = append(retired, protocol.RetiredKey{Key: current, MaxTreeSize: rotation.GetPosition() - 1})
 		if current, err = parseCertifiedKey(description, rotation.GetCertificate()); err != nil {
 			return fmt.Errorf("checkpoint key of position %d: %w", rotation.GetPosition(), err)

@@ -16,12 +16,15 @@ import (
 func (s *state) publishVersion(study *studyState, actor string, publish *fedfencev1.Publish) error {
 	round, roundErr := study.endRound(actor, publish.GetEpoch(), publish.GetRound())
 	manifest, manifestErr := consent.ParseBitmap(publish.GetManifest())
-	if err := cmp.Or(roundErr, manifestErr, compareField("parent_version", publish.GetParentVersion(), study.HeadVersion)); err != nil {
+	if err := cmp.Or(roundErr, manifestErr, study.checkUnusedNumber(), compareField("parent_version", publish.GetParentVersion(), study.HeadVersion)); err != nil {
 		return err
 	}
 	if err := cmp.Or(compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge),
 		compareField("query_position", publish.GetQueryPosition(), round.QueryPosition)); err != nil {
 		return err
+	}
+	if publish.GetClippedShare().GetUsefulShare().GetPausesStudy() && study.State == fedfencev1.StudyState_STUDY_STATE_ACTIVE {
+		study.State = fedfencev1.StudyState_STUDY_STATE_PAUSED
 	}
 	if slices.Contains(study.InitialQueryPositions, round.QueryPosition) {
 		study.InitialQueryPositions = nil
@@ -71,8 +74,8 @@ func (study *studyState) chargeContributors(manifest *roaring.Bitmap, round *rou
 			return fmt.Errorf("includes mandate %d, whose patient was excluded at position %d", index, position)
 		}
 		spent := &study.Mandates[mandate.FirstIndex].Spent
-		if *spent += limits.Charge; limits.IsPrivate() && *spent > limits.Budget {
-			return fmt.Errorf("includes mandate %d, whose patient has then spent %d, above the privacy budget of %d", index, *spent, limits.Budget)
+		if *spent += limits.Charge; limits.IsPrivate() && study.LostCharge+*spent > limits.Budget {
+			return fmt.Errorf("includes mandate %d, whose patient has then spent %d, above the privacy budget of %d", index, study.LostCharge+*spent, limits.Budget)
 		}
 		mandate.LastVersion = study.HeadVersion
 	}

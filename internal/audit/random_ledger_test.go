@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -64,7 +65,7 @@ func (l *randomLedger) drawTerms(version uint32, isPrivate bool) *fedfencev1.Ter
 
 func (l *randomLedger) drawConfig() *fedfencev1.RoundConfig {
 	config := &fedfencev1.RoundConfig{
-		DurationMs: 1000, CohortSize: drawValue[uint32](l, 2, 4), MinContributorCount: 1, ClipNorm: drawValue(l, 1.0, 2.0),
+		DurationMs: drawValue[uint32](l, 1000, 1000, 400), CohortSize: drawValue[uint32](l, 2, 4), MinContributorCount: 1, ClipNorm: drawValue(l, 1.0, 2.0),
 		CompensationBudget: drawValue[uint64](l, 0, 0, 1, 60, 200, 1e9), ReservesQueryCost: l.IntN(8) == 0,
 	}
 	if l.IntN(4) == 0 {
@@ -156,13 +157,17 @@ func (l *randomLedger) decideReview() {
 
 func (l *randomLedger) manageStudy() {
 	const active, paused = fedfencev1.StudyState_STUDY_STATE_ACTIVE, fedfencev1.StudyState_STUDY_STATE_PAUSED
+	sourceVersion, sourceHash := l.Uint64N(4), make([]byte, 32)
+	if source, err := l.ledger.GetVersion(fixtureStudyID, sourceVersion); err == nil {
+		sourceHash = source.GetModelHash()
+	}
 	owner := &fedfencev1.Credential{SerialNumber: []byte{byte(1 + l.IntN(30))}, Holder: "researcher/actor", ExpiryMs: drawValue(l, distantExpiryMs, l.timeMs+2000)}
 	l.applyCommand(drawValue(l,
 		&fedfencev1.Command{Credential: drawValue(l, nil, owner), Kind: &fedfencev1.Command_SetStudyState{
 			SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: drawValue(l, active, active, active, paused)},
 		}},
 		&fedfencev1.Command{Kind: &fedfencev1.Command_RequestQuery{RequestQuery: &fedfencev1.RequestQuery{StudyId: fixtureStudyID, Query: l.drawQuery()}}},
-		&fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{Rollback: &fedfencev1.Rollback{StudyId: fixtureStudyID, SourceVersion: l.Uint64N(4), ModelHash: make([]byte, 32)}}},
+		&fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{Rollback: &fedfencev1.Rollback{StudyId: fixtureStudyID, SourceVersion: sourceVersion, ModelHash: sourceHash}}},
 		newExclusion(l.Uint32N(60), drawValue(l, nil, &fedfencev1.Credential{SerialNumber: []byte{99}, Holder: "reviewer/actor", ExpiryMs: distantExpiryMs})),
 		&fedfencev1.Command{Kind: &fedfencev1.Command_RegisterCredential{RegisterCredential: owner}},
 		&fedfencev1.Command{Kind: &fedfencev1.Command_RevokeCredential{RevokeCredential: &fedfencev1.RevokeCredential{
@@ -177,7 +182,12 @@ func (l *randomLedger) upgradeOrRestore() {
 		return
 	}
 	l.description.ID, l.description.PreviousIDs = protocol.NewID(), append(l.description.PreviousIDs, l.description.ID)
-	require.NoError(l.t, l.ledger.AppendRestore(l.description.ID, 1))
+	require.NoError(l.t, l.ledger.AppendRestore(l.description.ID, drawValue(l,
+		&fedfencev1.Restore{LogComplete: true, Witnesses: []string{"aggregator-0"}},
+		&fedfencev1.Restore{GapDurationMs: l.Uint64N(3000), ReplacedClusterCount: uint32(len(l.description.PreviousIDs) % 2), SeenVersions: []*fedfencev1.LostModel{{StudyId: fixtureStudyID, Version: l.Uint64N(8)}}},
+	)))
+	l.grantConsent()
+	l.reconcileAccounts()
 }
 
 // addStatement replays an export, adds to paid what its statement from fromMs pays, and returns the end of that statement.
@@ -192,6 +202,7 @@ func (l *randomLedger) addStatement(paid map[string]uint64, fromMs int64) int64 
 }
 
 func TestRandomLedgersVerifyAndPayEachVersionOnce(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	kindCounts := map[string]int{}
 	for seed := range *ledgerCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -1,11 +1,9 @@
 package audit
 
 import (
-	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
@@ -17,8 +15,6 @@ import (
 )
 
 const (
-	receiptHeaderPrefix = "c2sp.org/tlog-proof@"
-	receiptHeader       = receiptHeaderPrefix + "v1\n"
 	// contentHeader is the first line of the note in a receipt's extra line. It
 	// is no checkpoint's origin, so that note cannot pass for a checkpoint.
 	contentHeader = "fedfence/receipt/1\n"
@@ -56,7 +52,7 @@ func IssueReceipt(signer note.Signer, tree Tree, position, size uint64, content 
 	if err := errors.Join(proofErr, checkpointErr, contentErr, extraErr); err != nil {
 		return nil, fmt.Errorf("issue receipt: %w", err)
 	}
-	out := fmt.Appendf(nil, "%sextra %s\nindex %d\n", receiptHeader, base64.StdEncoding.EncodeToString(extra), position-1)
+	out := fmt.Appendf(nil, "%sextra %s\nindex %d\n", protocol.ProofHeader, base64.StdEncoding.EncodeToString(extra), position-1)
 	for _, hash := range proof {
 		out = fmt.Appendf(out, "%s\n", hash)
 	}
@@ -73,6 +69,8 @@ type Receipt struct {
 	// LastVersions is signed by the ledger. Only a replay can prove it.
 	LastVersions []*fedfencev1.LastVersion
 	LeafHash     tlog.Hash
+	// Cosigning is nil if the Verifier has no witness.
+	Cosigning *protocol.Cosigning
 	// isSummary is set if Record is only the ledger's signed summary of a Publish record, which a replay can check.
 	isSummary bool
 	key       checkpointKey
@@ -85,15 +83,15 @@ func (r *Receipt) LacksPatient() bool {
 
 // OpenReceipt verifies and parses a receipt.
 func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
-	extra, index, proof, signedCheckpoint, err := splitReceipt(data)
+	proof, err := protocol.ParseProof(data)
 	if err != nil {
 		return nil, fmt.Errorf("receipt is malformed: %w", err)
 	}
-	checkpoint, key, err := v.openCheckpoint(signedCheckpoint)
+	checkpoint, key, err := v.openCheckpoint(proof.SignedCheckpoint)
 	if err != nil {
 		return nil, err
 	}
-	content, err := openContent(key, extra)
+	content, err := openContent(key, proof.Extra)
 	if err != nil {
 		return nil, err
 	}
@@ -101,16 +99,19 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if content.GetRecordHash() != nil {
 		leafHash, parseRecord = tlog.Hash(content.GetRecordHash()), parseSummary
 	}
-	if tlog.CheckRecord(proof, int64(checkpoint.Size), checkpoint.Root, int64(index), leafHash) != nil {
-		return nil, fmt.Errorf("inclusion proof does not place the record at position %d in the checkpoint of size %d", index+1, checkpoint.Size)
+	if err := proof.CheckInclusion(leafHash, checkpoint.Size, checkpoint.Root); err != nil {
+		return nil, err
 	}
-	entry, err := parseRecord(index+1, content.GetRecord())
+	entry, err := parseRecord(proof.Index+1, content.GetRecord())
 	if err != nil {
-		return nil, &PositionError{Position: index + 1, Err: err}
+		return nil, &PositionError{Position: proof.Index + 1, Err: err}
 	}
 	receipt := &Receipt{
 		Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions(),
 		LeafHash: leafHash, isSummary: content.GetRecordHash() != nil, key: key,
+	}
+	if v.Witness != nil {
+		receipt.Cosigning = new(v.Witness.CheckCosignatures(string(proof.SignedCheckpoint)))
 	}
 	if entry.Record.GetCommand().GetRestore() != nil {
 		copy(receipt.Patient[:], content.GetPatientId())
@@ -122,31 +123,6 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 		receipt.Terms, err = protocol.ParseTerms(content.GetTerms())
 	}
 	return receipt, err
-}
-
-func splitReceipt(data []byte) (extra []byte, index uint64, proof tlog.RecordProof, signedCheckpoint []byte, err error) {
-	body, hasHeader := bytes.CutPrefix(data, []byte(receiptHeader))
-	body, signedCheckpoint, hasCheckpoint := bytes.Cut(body, []byte("\n\n"))
-	lines := strings.Split(string(body), "\n")
-	if !hasHeader || !hasCheckpoint || len(lines) < 2 {
-		return nil, 0, nil, nil, errors.New("expected the header of version 1, an extra line, an index line, hashes, an empty line and a checkpoint")
-	}
-	encodedExtra, hasExtra := strings.CutPrefix(lines[0], "extra ")
-	if extra, err = base64.StdEncoding.DecodeString(encodedExtra); err != nil || !hasExtra {
-		return nil, 0, nil, nil, errors.New(`line 2 is not "extra" and base64 data`)
-	}
-	digits, hasIndex := strings.CutPrefix(lines[1], "index ")
-	if index, err = strconv.ParseUint(digits, 10, 62); err != nil || !hasIndex {
-		return nil, 0, nil, nil, errors.New(`line 3 is not "index" and a decimal number`)
-	}
-	for i, line := range lines[2:] {
-		hash, err := tlog.ParseHash(line)
-		if err != nil {
-			return nil, 0, nil, nil, fmt.Errorf("line %d is not a base64 SHA-256 hash", i+4)
-		}
-		proof = append(proof, hash)
-	}
-	return extra, index, proof, signedCheckpoint, nil
 }
 
 func openContent(key note.Verifier, signed []byte) (*fedfencev1.ReceiptContent, error) {

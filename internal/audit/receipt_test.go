@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestReceiptNamesTheRecordAndTheLastVersion(t *testing.T) {
@@ -53,8 +54,9 @@ func TestAlteredReceiptIsRejected(t *testing.T) {
 	require.ErrorContains(t, err, "not signed by the checkpoint key")
 
 	// One key signs both kinds of note, and neither may pass for the other.
-	extra, _, _, checkpoint, err := splitReceipt(receipt)
+	proof, err := protocol.ParseProof(receipt)
 	require.NoError(t, err)
+	extra, checkpoint := proof.Extra, proof.SignedCheckpoint
 	_, err = f.openDocument(extra)
 	require.ErrorContains(t, err, "not a checkpoint")
 	_, err = f.openDocument(bytes.Replace(receipt, base64.StdEncoding.AppendEncode(nil, extra), base64.StdEncoding.AppendEncode(nil, checkpoint), 1))

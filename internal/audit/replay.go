@@ -78,8 +78,8 @@ func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options R
 	if _, err := export.records.Peek(1); !errors.Is(err, io.EOF) {
 		return Summary{}, errors.Join(&PositionError{r.tree.size + 1, errors.New("export continues past its checkpoint")}, err)
 	}
-	if r.state.Cluster != v.cluster {
-		return Summary{}, fmt.Errorf("export ends in cluster %v, expected %v: a restore record is missing", r.state.Cluster, v.cluster)
+	if r.state.Cluster != export.key.cluster {
+		return Summary{}, fmt.Errorf("export ends in cluster %v, expected %v: a restore record is missing", r.state.Cluster, export.key.cluster)
 	}
 	r.state.completeStatement(r.tree.size)
 	if err := compareRoots(r.tree.getCheckpoint(), export.Checkpoint); err != nil || options.SaveState == nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -25,6 +26,7 @@ func TestReplayAcceptsTheLedger(t *testing.T) {
 }
 
 func TestReplayNamesEveryAlteredRemovedOrReorderedRecord(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	f := newFixture(t)
 	leaves := f.listLeaves()
 	export := f.writeExport(leaves)
@@ -92,7 +94,7 @@ func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 		{"amend", func(r *record) { r.Command.GetAmendTerms().Terms.Scope.Currency = "=A1" }, "ISO 4217"},
 		{"acquire", func(r *record) { r.Command.GetAcquireEpoch().CurrentEpoch = 3 }, "current_epoch is 3"},
 		{"create", func(r *record) { r.StudyId = 2 }, "study_id 2"},
-		{"create", func(r *record) { r.FormatVersion = 4 }, "format_version 4"},
+		{"create", func(r *record) { r.FormatVersion = 5 }, "format_version 5"},
 		{"open 3", func(r *record) { r.TimeMs = 1 }, "before that of the previous record"},
 		{"grant 0", func(r *record) { r.Command.GetGrant().Signature[0]++ }, "signature is not from"},
 		{"grant 1", func(r *record) { r.Command.GetGrant().Signature[0]++ }, "signature is not from"},
@@ -159,8 +161,7 @@ func TestRestoreSuspendsMandatesInReplayAndAudit(t *testing.T) {
 	f.description.ID, f.description.PreviousIDs = protocol.NewID(), []protocol.ClusterID{f.description.ID}
 	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
 	require.ErrorContains(t, err, "a restore record is missing")
-	require.NoError(t, f.ledger.AppendRestore(f.description.ID, 1))
-	f.positions["restore"] = f.getSize()
+	f.restoreAndReopen(0)
 	f.commitCommand("regrant 1", f.signGrant(f.patients[1], 0, newScope(70, "VND"), distantExpiryMs))
 	f.openRound("open 5")
 	f.publishVersion("version 5", 7)

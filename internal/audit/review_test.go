@@ -137,7 +137,7 @@ func TestReplayNamesViolationsOfTermsReviewAndBudgets(t *testing.T) {
 func TestReplayKeepsSpentBudgetAcrossARestore(t *testing.T) {
 	f := newPrivateFixture(t)
 	f.description.ID, f.description.PreviousIDs = protocol.NewID(), []protocol.ClusterID{f.description.ID}
-	require.NoError(t, f.ledger.AppendRestore(f.description.ID, 1))
+	f.restoreAndReopen(0)
 	for _, patient := range f.patients[2:] {
 		f.commitCommand("grant after restore", f.signGrant(patient, 0, newScope(5, "USD"), distantExpiryMs))
 	}

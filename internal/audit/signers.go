@@ -8,15 +8,26 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// checkSigner returns an error unless the signer_key of the entry's payload, if it has one, may sign that payload.
+type authorizedKey struct {
+	Fingerprint protocol.ID
+	Position    uint64
+}
+
+// checkSigner returns an error unless the signer of the entry's payload may sign it, and was registered at the position that it names.
 func (s *state) checkSigner(patient *patientState, entry Entry) error {
 	signerKey := protocol.PublicKey(entry.getSignedPayload().GetSignerKey())
+	keyPosition := protocol.GetValidity(entry.Payload).KeyPosition
 	if len(signerKey) == 0 {
+		if keyPosition != 0 {
+			return compareField("key position", keyPosition, patient.KeyPosition)
+		}
 		return nil
 	}
 	revocation, isRevocation := entry.Payload.(*protocol.Revocation)
 	if !isRevocation || !revocation.IsByDevice() {
-		if !slices.Contains(patient.AuthorizedFingerprints, signerKey.Fingerprint()) {
+		if !slices.ContainsFunc(patient.AuthorizedKeys, func(key authorizedKey) bool {
+			return key.Fingerprint == signerKey.Fingerprint() && (keyPosition == 0 || keyPosition == key.Position)
+		}) {
 			return fmt.Errorf("signer_key is not authorized in key generation %d", patient.KeyGeneration)
 		}
 		return nil

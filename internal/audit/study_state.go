@@ -21,6 +21,11 @@ type studyState struct {
 	Coordinator string
 	HeadVersion uint64
 	RoundNumber uint64
+	// LastRoundPrivacy and LastRoundDurationMs are those of the round RoundNumber.
+	LastRoundPrivacy    protocol.Privacy
+	LastRoundDurationMs uint32
+	// LostCharge and ResumeVersion follow from restores of incomplete logs, as in fedfencev1.Study.
+	LostCharge, ResumeVersion uint64
 	// ModelHashes is indexed by version.
 	ModelHashes []protocol.Hash
 	// QueryPosition is that of the query that the next round answers, or 0.
@@ -98,11 +103,14 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 		return s.updateStudy(kind.Review.GetStudyId(), func(study *studyState) error { return study.applyReview(kind.Review, record.GetPosition()) })
 	case *fedfencev1.Command_Rollback:
 		return s.updateStudy(kind.Rollback.GetStudyId(), func(study *studyState) error {
+			if kind.Rollback.GetFollowsRestore() {
+				return study.skipVersion(kind.Rollback, record.GetVersion())
+			}
 			s.Summary.VersionCount++
 			if record.GetFormatVersion() >= quotaFormatVersion && study.IsQueryPersistent && kind.Rollback.GetSourceVersion() > 0 {
 				study.QueryPosition = 0
 			}
-			return cmp.Or(study.checkOwner(actor), study.rollBackStudy(kind.Rollback, record.GetVersion()))
+			return cmp.Or(study.checkOwner(actor), study.checkUnusedNumber(), study.rollBackStudy(kind.Rollback, record.GetVersion()))
 		})
 	case *fedfencev1.Command_ExcludeMandates:
 		return s.updateStudy(kind.ExcludeMandates.GetStudyId(), func(study *studyState) error {
@@ -182,6 +190,7 @@ func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, pos
 		return err
 	}
 	study.RoundNumber++
+	study.LastRoundPrivacy, study.LastRoundDurationMs = study.Terms.Privacy, study.Config.DurationMs
 	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position, study.Config.CompensationBudget, study.QueryPosition}
 	study.QueryPosition = 0
 	if err := study.checkPayment(study.Round, study.Config.MaxContributorCount); err != nil {

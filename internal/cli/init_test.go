@@ -45,7 +45,8 @@ func TestInitDefaultsToLoopbackAndAddsEmptyNodes(t *testing.T) {
 func TestInitWithExplicitAddresses(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv(command.ClusterVariable, directory)
-	_, err := executeRootCommand(t, "init", "--ledger-address", "a.test:1", "--aggregator-address", "[::1]:2", "--aggregator-address", "b.test:4,c.test:9")
+	_, err := executeRootCommand(t, "init", "--ledger-address", "a.test:1", "--ledger-address", "b.test:1", "--ledger-address", "c.test:1",
+		"--aggregator-address", "[::1]:2", "--aggregator-address", "b.test:4,c.test:9", "--no-archive")
 	require.NoError(t, err)
 	require.Equal(t, "a.test:1", requireProvisionedNode(t, directory, "ledger-0", true).Address)
 	require.Equal(t, "[::1]:3", requireProvisionedNode(t, directory, "aggregator-0", false).PeerAddress)
@@ -55,7 +56,7 @@ func TestInitWithExplicitAddresses(t *testing.T) {
 	require.ErrorContains(t, err, "HOST:PORT is required")
 	output, err := executeRootCommand(t, "init", "add", "ledger", "d.test:1")
 	require.NoError(t, err)
-	require.Contains(t, output, "fedfence member add ledger-1")
+	require.Contains(t, output, "fedfence member add ledger-3")
 }
 
 func TestInitRefusesBadFlagsAndWritesNothing(t *testing.T) {
@@ -67,7 +68,9 @@ func TestInitRefusesBadFlagsAndWritesNothing(t *testing.T) {
 		`has port "65536"`:              {"--base-port", "65530"},
 		"missing [aggregator-address]":  {"--ledger-address", "a.test:1"},
 		"none of the others can be":     {"--ledger-address", "a.test:1", "--aggregator-address", "a.test:2", "--ledgers", "1"},
-		`address "b.test" is malformed`: {"--ledger-address", "a.test:1", "--aggregator-address", "b.test"},
+		`address "b.test" is malformed`: {"--ledger-address", "a.test:1", "--aggregator-address", "b.test", "--no-archive"},
+		"pass --archive LOCATION":       {"--ledger-address", "a.test:1", "--aggregator-address", "a.test:2"},
+		"an existing directory":         {"--archive", filepath.Join(directory, "absent")},
 	} {
 		_, err := executeRootCommand(t, append([]string{"init"}, flags...)...)
 		require.ErrorContains(t, err, expected)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -81,9 +82,9 @@ func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
 	cli.requireFailure("NOT acknowledged", "patient", "revoke", enrolled, "dose-response", "--timeout=300ms")
 	unregistered, err := identity.Load(pending)
 	require.NoError(t, err)
-	revoking, err := identity.Load(enrolled)
+	pendingPaths, err := filepath.Glob(enrolled + ".revocations/*.json")
 	require.NoError(t, err)
-	require.Len(t, revoking.State.Unacknowledged, 1)
+	require.Len(t, pendingPaths, 1)
 
 	require.NoError(t, started.RestartNode("ledger-0"))
 	require.Equal(t, unregistered.PatientID, decodeRemoteJSON[patient.RegistrationRecord](cli, "patient", "enroll", pending).PatientID)
@@ -134,4 +135,28 @@ func TestTimesDoNotDependOnTheLocalClock(t *testing.T) {
 		require.InDelta(t, expected.UnixMilli(), decodeRemoteJSON[patient.InvitationRecord](cli, "patient", "invite", "--expires", value).ExpiryMs, toleranceMs)
 		require.InDelta(t, expected.UnixMilli(), decodeRemoteJSON[study.StudyRecord](cli, "study", "resume", "1", "--at", value).StartTimeMs, toleranceMs)
 	}
+}
+
+func TestRemovedDeviceLosesItsMandatesAndGetsNoOther(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 1)
+	cli.requireSuccess("study", "create", cli.writeStudy())
+	path, receiptPath := cli.getPath("patient.json"), cli.getPath("removal.tlog-proof")
+	cli.requireSuccess("patient", "enroll", path)
+	cli.requireSuccess("patient", "grant", path, "dose-response", "--yes")
+	deviceKey := decodeRemoteJSON[patient.AuditRecord](cli, "patient", "audit", path).Devices[0].DeviceKey
+	for _, malformed := range []string{"", deviceKey[:len(deviceKey)-6], deviceKey[:2] + "0000000000000000" + deviceKey[18:]} {
+		cli.requireFailure("mistyped", "patient", "remove-device", path, malformed)
+	}
+	removal := decodeRemoteJSON[patient.RevocationRecord](cli, "patient", "remove-device", path, deviceKey)
+	require.Len(t, removal.Ended, 1)
+	audit := decodeRemoteJSON[patient.AuditRecord](cli, "patient", "audit", path)
+	require.Equal(t, []any{removal.Position, "device_removal"}, []any{audit.Devices[0].RemovalPosition, audit.Revocations[0].Kind})
+	cli.requireFailure("has removed the device", "patient", "grant", path, "dose-response", "--yes")
+	cli.requireSuccess("patient", "receipt", path, "--position", fmt.Sprint(removal.Position), "--output", receiptPath)
+	output, exportPath := clustertest.RequireOutput(t, started.Directory, "verify", receiptPath), cli.getPath("ledger.export")
+	require.Regexp(t, "(?s)"+deviceKey+".*Last version.*dose-response +none", output)
+	require.NotContains(t, output, "(all)")
+	cli.requireSuccess("ledger", "export", "--output", exportPath)
+	clustertest.RequireOutput(t, started.Directory, "verify", exportPath, "--since", receiptPath)
 }

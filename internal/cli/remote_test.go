@@ -63,7 +63,7 @@ func (c *remoteCLI) requireFailure(expected string, arguments ...string) {
 	require.ErrorContains(c.t, err, expected)
 }
 
-// decodeRemoteJSON also checks that docs/cli.md names every key of the output.
+// decodeRemoteJSON also checks that docs/reference/cli.md names every key of the output.
 func decodeRemoteJSON[Record any](c *remoteCLI, arguments ...string) (record Record) {
 	c.t.Helper()
 	stdout := c.requireSuccess(append(arguments, "--json")...)
@@ -74,7 +74,7 @@ func decodeRemoteJSON[Record any](c *remoteCLI, arguments ...string) (record Rec
 
 func requireDocumentedKeys(t *testing.T, stdout string, pageNames ...string) {
 	t.Helper()
-	pages, err := command.ParseValues(pageNames, func(name string) ([]byte, error) { return os.ReadFile("../../docs/" + name) })
+	pages, err := command.ParseValues(pageNames, func(name string) ([]byte, error) { return os.ReadFile("../../docs/reference/" + name) })
 	require.NoError(t, err)
 	document := slices.Concat(pages...)
 	for _, match := range regexp.MustCompile(`(?m)^ *"(\w+)":`).FindAllStringSubmatch(stdout, -1) {

@@ -19,6 +19,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cli/patient"
 	"github.com/vuong-health-commons/fedfence/internal/cli/serve"
 	"github.com/vuong-health-commons/fedfence/internal/cli/study"
+	"github.com/vuong-health-commons/fedfence/internal/cli/witnessadmin"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
@@ -61,6 +62,7 @@ ended when the version was published.`,
 		serve.NewLedgerCommand(),
 		serve.NewAggregatorCommand(),
 		serve.NewPortalCommand(),
+		witnessadmin.NewWitnessCommand(),
 		study.NewStudyCommand(),
 		patient.NewPatientCommand(),
 		patient.NewDeviceCommand(),
@@ -72,6 +74,8 @@ ended when the version was published.`,
 		operator.NewMemberCommand(),
 		operator.NewCredentialCommand(),
 		operator.NewNodeCommand(),
+		operator.NewAuthorityCommand(),
+		operator.NewArchiveCommand(),
 		operator.NewBackupCommand(),
 		operator.NewRestoreCommand(),
 		study.NewFleetCommand(),

@@ -91,7 +91,14 @@ func TestRunningFleetFollowsAmendmentsUntilTheBudgetEnds(t *testing.T) {
 	require.Greater(t, measureStep(1000), 1e-3)
 	cli.requireSuccess("study", "amend", "--yes", writeStudy("0.000001", "1s", "2s"))
 	require.Less(t, measureStep(2000), 1e-4)
+	// No round ends after this amendment.
+	cli.requireSuccess("study", "pause", "1")
+	e.WaitUntil("the last round has ended", func() bool {
+		study, _ := e.Auditor.GetStudy(e.Context, 1)
+		return study.GetLastRound().GetEndPosition() > 0
+	})
 	cli.requireSuccess("study", "amend", "--yes", writeStudy("0.1", "model:", "compensation_budget: 110\nmodel:"))
+	cli.requireSuccess("study", "resume", "1")
 	require.Contains(t, <-fleetErrors, consent.ErrCompensationBudget.Error())
 }
 

@@ -148,6 +148,7 @@ func TestAuditShowsTheSpentBudgetAlsoAfterARestore(t *testing.T) {
 
 	cli.requireSuccess("backup", cli.getPath("backup"))
 	cli.restoreBackup(started)
+	clustertest.ReopenRestoredCluster(t, cli.clusterDirectory)
 	requireExhaustedBudget()
 }
 

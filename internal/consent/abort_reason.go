@@ -9,7 +9,9 @@ const (
 	ReasonRollback = "the owner rolled the study back to version "
 	// ReasonTooFewFormat takes the number of contributors and the minimum.
 	ReasonTooFewFormat = "%d" + belowMinimum + " of %d"
-	// ReasonTooFewContributors replaces ReasonTooFewFormat with Study.counts_withheld.
+	// ReasonBelowThresholdFormat takes the same values in a study with a secret threshold, which it does not name.
+	ReasonBelowThresholdFormat = ReasonTooFewFormat + " plus the round's secret margin"
+	// ReasonTooFewContributors replaces both with Study.counts_withheld.
 	ReasonTooFewContributors = "too few" + belowMinimum
 
 	belowMinimum = " contributors, below the minimum"

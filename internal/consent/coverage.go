@@ -13,8 +13,8 @@ import (
 // A mandate counts as expired this much early, so that it never outlives its expiry.
 const MaxClockOffsetMs = 250
 
-// MaxHoldTimeoutMs is the longest that the leader delays a consent write for a publication.
-const MaxHoldTimeoutMs = 1000
+// MaxHoldTimeoutMs is the longest that the leader delays a consent write for a publication, at the longest supported round trip.
+const MaxHoldTimeoutMs = 4000
 
 // Round is what coverage depends on in a round.
 type Round struct {

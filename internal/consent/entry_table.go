@@ -86,9 +86,13 @@ func (t *entryTable) insertEntry(index uint32, e entry) {
 			t.blocks[blockCount-1].trimCapacity()
 		}
 		t.blocks = append(t.blocks, make([]entryBlock, number+1-blockCount)...)
-		t.blocks[number].entries = make([]entry, 0, blockLength)
 	}
 	block := &t.blocks[number]
+	if block.entries == nil {
+		// A snapshot also fills blocks out of order.
+		t.blocks[max(number-1, 0)].trimCapacity()
+		block.entries = make([]entry, 0, blockLength)
+	}
 	block.widenBounds(e)
 	block.entries = slices.Insert(block.entries, block.getOffset(index), e)
 	block.toggleBit(index)

@@ -32,6 +32,14 @@ func (x *Index) GrantMandate(index uint32, mandate Mandate) {
 	x.entries.insertEntry(index, entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)})
 }
 
+// GrantWithScopeOf is GrantMandate for the scope of the active mandate otherIndex, which saves its lookup.
+func (x *Index) GrantWithScopeOf(otherIndex, index uint32, grantPosition uint64, expiryMs int64) {
+	scopeID := x.entries.getEntry(otherIndex).scopeID
+	x.scopes[scopeID].mandateCount++
+	x.EndMandate(index)
+	x.entries.insertEntry(index, entry{grantPosition, expiryMs, scopeID})
+}
+
 func (x *Index) internScope(scope protocol.Scope) uint32 {
 	key := scope.Append(make([]byte, 0, 256))
 	id, ok := x.scopeIDs[string(key)]

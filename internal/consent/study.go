@@ -66,7 +66,7 @@ func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
 	switch limit, expiryMs := study.GetConfig().GetVersionLimit(), study.GetOwnerExpiryMs(); {
 	case isTraining && study.GetState() != fedfencev1.StudyState_STUDY_STATE_ACTIVE:
 		return ErrStudyPaused
-	case isTraining && limit != 0 && study.GetHeadVersion() >= limit:
+	case isTraining && limit != 0 && CountVersions(study) >= limit:
 		return ErrVersionLimit
 	case study.GetOwnerRevoked(), expiryMs != 0 && IsExpired(expiryMs, timeMs):
 		return ErrOwnerCredential
@@ -76,4 +76,9 @@ func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
 		return ErrPrivacyBudgets
 	}
 	return nil
+}
+
+// CountVersions returns the head's number without the numbers that restores have used.
+func CountVersions(study *fedfencev1.Study) uint64 {
+	return study.GetHeadVersion() - study.GetSkippedVersionCount()
 }

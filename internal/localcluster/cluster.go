@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -37,25 +38,31 @@ type Options struct {
 	LedgerCount, AggregatorCount int
 	// GatewayCount is the minimum number of gateways. StartNodes adds the missing ones to Directory.
 	GatewayCount int
+	// Witness adds a witness to Directory, unless it has one. The replicas of such a witness always run, with the role pki.RoleWitness.
+	Witness bool
+	// ConfigureDirectory, if set, may change Directory once it has all nodes, before they start.
+	ConfigureDirectory func(directory string) error
 	// GOMAXPROCS limits each node. Zero keeps the Go runtime's default.
 	GOMAXPROCS int
 	// Proxies routes node-to-node connections through this process, which IsolateNodes,
 	// BlockTraffic and SetDelay require. It adds two socket hops to every message.
 	Proxies bool
+	// Topology assigns the nodes to sites, and must have the same node counts as the cluster. Its links imply Proxies.
+	Topology workload.Topology
 	// RestartOnExit restarts a node that exits unexpectedly after StartNodes has
 	// returned, instead of reporting the exit through GetError.
 	RestartOnExit bool
-	// AllowsNonMembers counts a replica as ready if it was removed, or has not been added yet.
+	// AllowsNonMembers counts a replica as ready if it was removed, has not been added yet, or is still a learner.
 	AllowsNonMembers bool
 	// OnRestart, if set, receives the description of each exit that RestartOnExit handles.
 	OnRestart func(name string, exit error)
-	// LedgerArguments and AggregatorArguments are appended to the nodes' command lines.
-	LedgerArguments, AggregatorArguments []string
+	// LedgerArguments, AggregatorArguments and WitnessArguments are appended to the nodes' command lines.
+	LedgerArguments, AggregatorArguments, WitnessArguments []string
 	// NodeArguments holds further arguments by node name.
 	NodeArguments map[string][]string
 	// Environment holds KEY=VALUE entries to add to the nodes' environment.
 	Environment []string
-	// Ports, if set, holds the nodes' reservations, which then outlast StopNodes.
+	// Ports, if set, holds the reservations of the nodes and the proxies, which then outlast StopNodes.
 	Ports *freeport.Pool
 }
 
@@ -67,7 +74,9 @@ type Cluster struct {
 	options Options
 	ports   freeport.Pool // The default of Options.Ports.
 	nodes   []*supervisor
-	network *network // Nil without Options.Proxies.
+	network *network // Nil without proxies.
+	// siteNames maps the name of each node to its site.
+	siteNames map[string]string
 
 	isStarted atomic.Bool
 	stopOnce  sync.Once
@@ -103,8 +112,15 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	if err := c.loadNodes(ctx); err != nil {
 		return err
 	}
-	if c.options.Proxies {
-		c.network = newNetwork()
+	if c.options.ConfigureDirectory != nil {
+		if err := c.options.ConfigureDirectory(c.Directory); err != nil {
+			return err
+		}
+	}
+	if err := c.configureSites(); err != nil {
+		return err
+	}
+	if c.options.Proxies || len(c.options.Topology.SiteLinks) > 0 {
 		if err := c.routeThroughProxies(); err != nil {
 			return err
 		}
@@ -117,7 +133,8 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return c.WaitUntilReady(ctx, c.ListNodes("")...)
+	// The exchange must start although its witness is halted.
+	return c.WaitUntilReady(ctx, slices.Concat(c.ListNodes(pki.RoleLedger), c.ListGateways(), c.ListNodes(pki.RoleAggregator))...)
 }
 
 // loadNodes reads the cluster directory, initializing it if needed, and reserves every node's ports.
@@ -142,6 +159,9 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 			continue
 		}
 		for _, address := range slices.Compact([]string{node.address, node.peerAddress}) {
+			if err := c.options.Ports.Range.CheckAddress(address); err != nil {
+				return fmt.Errorf("%s: stored %w", node.name, err)
+			}
 			if err := c.options.Ports.ReserveFixedAddress(address); err != nil {
 				return fmt.Errorf("address %s of %s is unavailable; the cluster may be running already, or belong on other machines: %w", address, node.name, err)
 			}
@@ -151,6 +171,9 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 		if err := c.addGateway(); err != nil {
 			return err
 		}
+	}
+	if err := c.loadWitness(ctx); err != nil {
+		return err
 	}
 	for _, node := range c.nodes {
 		if node.metricsAddress, err = c.options.Ports.ReserveAddress(); err != nil {
@@ -209,7 +232,7 @@ func (c *Cluster) initializeDirectory(ctx context.Context) error {
 func (c *Cluster) StopNodes() error {
 	c.stopOnce.Do(func() {
 		close(c.stopped)
-		for _, names := range [][]string{append(c.ListNodes(pki.RoleAggregator), c.ListGateways()...), c.ListNodes(pki.RoleLedger)} {
+		for _, names := range [][]string{slices.Concat(c.ListNodes(pki.RoleAggregator), c.ListGateways(), c.ListNodes(pki.RoleWitness)), c.ListNodes(pki.RoleLedger)} {
 			var group sync.WaitGroup
 			for _, name := range names {
 				group.Go(func() { _ = c.TerminateNode(name) }) // The node is down in any case.
@@ -266,6 +289,15 @@ func (c *Cluster) ListNodes(role pki.Role) []string {
 		}
 	}
 	return names
+}
+
+// ListServers returns the name and the address of each node.
+func (c *Cluster) ListServers() []protocol.Server {
+	servers := make([]protocol.Server, len(c.nodes))
+	for index, node := range c.nodes {
+		servers[index] = protocol.Server{Name: node.name, Address: node.address}
+	}
+	return servers
 }
 
 // ListGateways returns the names of the gateways.

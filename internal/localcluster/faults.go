@@ -37,12 +37,15 @@ func (c *Cluster) KillNode(name string) error {
 	})
 }
 
+// ErrKilledAfterTimeout is the error of a TerminateNode that needed SIGKILL.
+var ErrKilledAfterTimeout = fmt.Errorf("no exit within %s of SIGTERM", terminationTimeout)
+
 // TerminateNode is KillNode with SIGTERM first, so that the node can drain. It fails if SIGKILL was needed.
 func (c *Cluster) TerminateNode(name string) error {
 	return c.runOperation("terminate", name, func(s *supervisor) error {
 		start := time.Now()
 		if s.stopProcess(syscall.SIGTERM); time.Since(start) >= terminationTimeout {
-			return fmt.Errorf("no exit within %s of SIGTERM", terminationTimeout)
+			return ErrKilledAfterTimeout
 		}
 		return nil
 	})
@@ -96,6 +99,9 @@ func (c *Cluster) signalNode(verb, name string, signal func(*process) error) err
 
 // GetDataDirectory returns the path of a node's data directory.
 func (c *Cluster) GetDataDirectory(name string) string {
+	if s, err := c.findNode(name); err == nil {
+		return filepath.Join(s.directory, node.DataDirectoryName)
+	}
 	return filepath.Join(provision.GetNodePath(c.Directory, name), node.DataDirectoryName)
 }
 

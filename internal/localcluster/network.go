@@ -15,7 +15,7 @@ var errNoProxies = errors.New("network faults require Options.Proxies")
 // direction is the path of the bytes that one node sends to another, whichever of them dialed.
 type direction struct{ sender, receiver string }
 
-// network holds the faults that all proxies of a cluster apply.
+// network holds the site links and the faults that all proxies of a cluster apply.
 type network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -23,6 +23,14 @@ type network struct {
 	delayNs    atomic.Int64
 	// nodeDelays maps a node's name to the further time.Duration of its links.
 	nodeDelays sync.Map
+	// reserveAddress returns the address at which a new proxy listens.
+	reserveAddress func() (string, error)
+
+	// siteNames maps a node's name to its site. The keys of siteLinks hold site names.
+	siteNames map[string]string
+	siteLinks map[direction]*siteLink
+	// localLink has no delay and no rate limit. It connects the nodes that have no entry in siteLinks.
+	localLink siteLink
 
 	mutex sync.Mutex
 	// blocks has an entry for each blocked direction.
@@ -36,7 +44,8 @@ type block struct {
 
 func newNetwork() *network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &network{ctx: ctx, cancel: cancel, blocks: map[direction]*block{}}
+	getEphemeralAddress := func() (string, error) { return "127.0.0.1:0", nil }
+	return &network{ctx: ctx, cancel: cancel, reserveAddress: getEphemeralAddress, blocks: map[direction]*block{}}
 }
 
 // closeProxies ends all proxies and their connections.
@@ -88,6 +97,11 @@ func (n *network) waitUntilOpen(ctx context.Context, path direction) bool {
 
 // routeThroughProxies starts a proxy for each ordered pair of nodes.
 func (c *Cluster) routeThroughProxies() error {
+	c.network = newNetwork()
+	c.network.connectSites(c.siteNames, c.options.Topology.SiteLinks)
+	if c.options.Ports != &c.ports {
+		c.network.reserveAddress = c.options.Ports.ReserveAddress
+	}
 	for _, dialer := range c.nodes {
 		for _, listener := range c.nodes {
 			if dialer == listener {

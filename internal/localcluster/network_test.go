@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
 )
 
 var (
@@ -25,12 +27,16 @@ type proxiedLink struct {
 }
 
 func newProxiedLink(t *testing.T) *proxiedLink {
+	return startProxiedLink(t, newNetwork(), clientToServer)
+}
+
+func startProxiedLink(t *testing.T, n *network, path direction) *proxiedLink {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	link := &proxiedLink{network: newNetwork(), listener: listener}
+	link := &proxiedLink{network: n, listener: listener}
 	t.Cleanup(link.closeProxies)
-	link.proxyAddress, err = link.startProxy(clientToServer, listener.Addr().String())
+	link.proxyAddress, err = link.startProxy(path, listener.Addr().String())
 	require.NoError(t, err)
 	return link
 }
@@ -132,7 +138,7 @@ func TestDelayPreservesAStreamLargerThanTheQueue(t *testing.T) {
 	requireText(t, client, "pong")
 	require.GreaterOrEqual(t, time.Since(start), 2*delay)
 
-	stream := make([]byte, maxQueuedSegments*maxSegmentBytes+1)
+	stream := make([]byte, minQueuedSegments*slowlink.SendBufferBytes+1)
 	rand.Read(stream)
 	go func() { _, _ = client.Write(stream) }()
 	requireText(t, server, string(stream))

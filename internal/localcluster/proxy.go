@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,24 +8,24 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
 )
 
-// Each direction of a connection buffers at most maxQueuedSegments * maxSegmentBytes.
+// A stream holds minQueuedSegments, and one more for each roundTripPerSegment
+// of its site link, so that small writes in flight do not block the sender.
 const (
-	maxSegmentBytes   = 64 << 10
-	maxQueuedSegments = 256
+	minQueuedSegments, maxQueuedSegments = 256, 4096
+	roundTripPerSegment                  = 200 * time.Microsecond
 )
-
-// segment is the result of one read. Empty data stands for the end of the stream.
-type segment struct {
-	data         []byte
-	deliveryTime time.Time
-}
 
 // startProxy returns the address of a new loopback listener that forwards the
 // connections of outbound.sender to target, the address of outbound.receiver.
 func (n *network) startProxy(outbound direction, target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := n.reserveAddress()
+	if err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return "", fmt.Errorf("start proxy from %s to %s: %w", outbound.sender, outbound.receiver, err)
 	}
@@ -55,6 +54,10 @@ func (n *network) forwardConnection(client net.Conn, outbound direction, target 
 	defer client.Close()
 	inbound := direction{sender: outbound.receiver, receiver: outbound.sender}
 
+	// The TCP handshake takes one round trip, before which the client could send nothing.
+	if timeutil.Sleep(ctx, n.getSiteLink(outbound).roundTrip) != nil {
+		return
+	}
 	// A client that times out while its direction is blocked never reaches the target.
 	requests, clientCtx := n.readSegments(ctx, client, outbound)
 	if !n.waitUntilOpen(clientCtx, outbound) {
@@ -73,44 +76,19 @@ func (n *network) forwardConnection(client net.Conn, outbound direction, target 
 }
 
 // readSegments reads source in the background. The returned context ends with the stream.
-func (n *network) readSegments(ctx context.Context, source net.Conn, path direction) (<-chan segment, context.Context) {
-	segments := make(chan segment, maxQueuedSegments)
+func (n *network) readSegments(ctx context.Context, source net.Conn, path direction) (slowlink.Stream, context.Context) {
+	link := n.getSiteLink(path)
+	stream := link.NewStream(min(minQueuedSegments+int(link.roundTrip/roundTripPerSegment), maxQueuedSegments))
 	streamCtx, endStream := context.WithCancel(ctx)
 	n.goroutines.Go(func() {
 		defer endStream()
-		buffer := make([]byte, maxSegmentBytes)
-		for {
-			length, _ := source.Read(buffer) // A TCP read returns either data or an error.
-			select {
-			case segments <- segment{bytes.Clone(buffer[:length]), time.Now().Add(n.getDelay(path))}:
-			case <-ctx.Done():
-				return
-			}
-			if length == 0 {
-				return
-			}
-		}
+		stream.TransmitSegments(ctx, source, func() time.Duration { return link.roundTrip/2 + n.getDelay(path) })
 	})
-	return segments, streamCtx
+	return stream, streamCtx
 }
 
-// deliverSegments writes segments in order, each after its delay and while path is
-// open. After a failed write, the opposite direction delivers the end of the stream.
-func (n *network) deliverSegments(ctx context.Context, segments <-chan segment, path direction, destination net.Conn, closeConnection func()) {
-	for {
-		var next segment
-		select {
-		case next = <-segments:
-		case <-ctx.Done():
-			return
-		}
-		if delay := time.Until(next.deliveryTime); delay > 0 && timeutil.Sleep(ctx, delay) != nil {
-			return
-		}
-		if !n.waitUntilOpen(ctx, path) || len(next.data) == 0 {
-			closeConnection()
-			return
-		}
-		_, _ = destination.Write(next.data)
-	}
+// deliverSegments writes the segments of stream while path is open, and then calls closeConnection.
+func (n *network) deliverSegments(ctx context.Context, stream slowlink.Stream, path direction, destination net.Conn, closeConnection func()) {
+	defer closeConnection()
+	stream.DeliverSegments(ctx, destination, func() bool { return n.waitUntilOpen(ctx, path) })
 }

@@ -90,7 +90,7 @@ func (s *supervisor) probeReadiness(ctx context.Context, client *http.Client) er
 	}
 	defer response.Body.Close()
 	reason, err := io.ReadAll(io.LimitReader(response.Body, maxProbeReplyBytes))
-	isExempt := s.cluster.options.AllowsNonMembers && bytes.Contains(reason, []byte("waiting to be added"))
+	isExempt := s.cluster.options.AllowsNonMembers && (bytes.Contains(reason, []byte("waiting to be added")) || bytes.Contains(reason, []byte("is a learner")))
 	if err == nil && response.StatusCode != http.StatusOK && !isExempt {
 		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
 	}

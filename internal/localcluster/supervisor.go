@@ -34,6 +34,8 @@ type supervisor struct {
 	cluster *Cluster
 	name    string
 	role    pki.Role
+	// directory is the node directory, or that of a witness replica.
+	directory string
 	// peerAddress is what other nodes dial. On a ledger it equals address.
 	address, peerAddress string
 	metricsAddress       string
@@ -53,11 +55,12 @@ type supervisor struct {
 }
 
 func newSupervisor(c *Cluster, name string) (*supervisor, error) {
-	config, err := node.LoadConfig(provision.GetNodePath(c.Directory, name))
+	directory := provision.GetNodePath(c.Directory, name)
+	config, err := node.LoadConfig(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &supervisor{cluster: c, name: name, role: config.Role, address: config.Address, peerAddress: cmp.Or(config.PeerAddress, config.Address)}, nil
+	return &supervisor{cluster: c, name: name, role: config.Role, directory: directory, address: config.Address, peerAddress: cmp.Or(config.PeerAddress, config.Address)}, nil
 }
 
 func (s *supervisor) listProcesses() []*process {
@@ -82,14 +85,11 @@ func (s *supervisor) isResponsive() bool {
 
 func (s *supervisor) newCommand() *exec.Cmd {
 	options := &s.cluster.options
-	arguments := []string{string(s.role), "--node", provision.GetNodePath(s.cluster.Directory, s.name), "--metrics-address", s.metricsAddress}
+	arguments := []string{string(s.role), "--node", s.directory, "--metrics-address", s.metricsAddress}
 	if s.clockOffset != 0 {
 		arguments = append(arguments, "--clock-offset="+s.clockOffset.String())
 	}
-	roleArguments := options.LedgerArguments
-	if s.role == pki.RoleAggregator {
-		roleArguments = options.AggregatorArguments
-	}
+	roleArguments := map[pki.Role][]string{pki.RoleLedger: options.LedgerArguments, pki.RoleAggregator: options.AggregatorArguments, pki.RoleWitness: options.WitnessArguments}[s.role]
 	command := exec.Command(cmp.Or(s.executable, options.Executable), slices.Concat(arguments, s.routeArguments, roleArguments, options.NodeArguments[s.name])...)
 	command.Env = append(os.Environ(), options.Environment...)
 	if options.GOMAXPROCS > 0 {

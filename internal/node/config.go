@@ -3,7 +3,7 @@
 package node
 
 import (
-	"crypto/x509"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +16,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/node/archivekey"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -25,8 +26,10 @@ const (
 	SettingsFileName     = "node.json"
 	CredentialFileName   = "credential.pem"
 	ClusterFileName      = "cluster.json"
+	StatementFileName    = "trust.pem"
 	DataDirectoryName    = "data"
 	ObjectStoreFileName  = "object-store.json"
+	ArchiveFileName      = "archive.json"
 	NoiseSeedFileName    = "noise-seeds.txt"
 	KnownMembersFileName = "members.json"
 )
@@ -50,6 +53,8 @@ type Settings struct {
 	Address string `json:"address"`
 	// PeerAddress is the host:port of an aggregator that other aggregators dial.
 	PeerAddress string `json:"peer_address,omitempty"`
+	// Site names the node's data center or city. It is empty in a cluster with one site.
+	Site string `json:"site,omitempty"`
 	// Secret is shared by all nodes of one role.
 	Secret []byte `json:"secret"`
 	// SecretGeneration counts the rotations of Secret. The node writes it, and the keys below, when it learns of one.
@@ -67,6 +72,9 @@ type Settings struct {
 type Config struct {
 	Role pki.Role
 	Name string
+	Site string
+	// AdjustsCoreCount is that of replica.Config. It is for a ledger node that has its own process.
+	AdjustsCoreCount bool
 	// Address and PeerAddress are advertised. Ledgers have no PeerAddress.
 	Address, PeerAddress string
 	// ListenAddress and PeerListenAddress are bound. They default to the advertised addresses.
@@ -79,11 +87,14 @@ type Config struct {
 	NoiseSeedPath string
 	// ObjectStorePath is the file, usually absent, that names a ledger's object store.
 	ObjectStorePath string
+	// ArchivePath is the file that names a ledger's log archive, and ArchiveKeyPath that of its writer key. Both may be absent.
+	ArchivePath, ArchiveKeyPath string
 	// KnownMembersPath is the file of a ledger's KnownMembers.
 	KnownMembersPath string
 	// AccessLogBytes bounds a ledger's access log of each role.
 	AccessLogBytes int64
-	Cluster        *protocol.Cluster
+	// Cluster is the description at the start. GetCluster has later changes of its keys.
+	Cluster *protocol.Cluster
 	// Routes maps a peer's advertised address to the address to dial instead.
 	Routes map[string]string
 	// ClockOffset is added to the wall clock, to test clock faults.
@@ -96,8 +107,10 @@ type Config struct {
 	ServerList ServerListSource
 
 	credential *credentialFile
-	roots      *x509.CertPool
+	statements *statementState
 	trust      *trustState
+	fenced     context.Context
+	setFenced  context.CancelFunc
 }
 
 // LoadSettings reads node.json from a node directory.
@@ -138,6 +151,7 @@ func LoadConfig(directory string) (*Config, error) {
 	config := &Config{
 		Role:              identity.Role,
 		Name:              identity.Name,
+		Site:              settings.Site,
 		Address:           settings.Address,
 		PeerAddress:       settings.PeerAddress,
 		ListenAddress:     settings.Address,
@@ -145,6 +159,8 @@ func LoadConfig(directory string) (*Config, error) {
 		DataDirectory:     filepath.Join(directory, DataDirectoryName),
 		NoiseSeedPath:     filepath.Join(directory, NoiseSeedFileName),
 		ObjectStorePath:   filepath.Join(directory, ObjectStoreFileName),
+		ArchivePath:       filepath.Join(directory, ArchiveFileName),
+		ArchiveKeyPath:    filepath.Join(directory, archivekey.WriterFileName),
 		KnownMembersPath:  filepath.Join(directory, KnownMembersFileName),
 		AccessLogBytes:    defaultAccessLogMiB << 20,
 		Cluster:           cluster,
@@ -157,6 +173,7 @@ func LoadConfig(directory string) (*Config, error) {
 	if err := config.parseSettings(settings); err != nil {
 		return nil, fmt.Errorf("node directory %s: %w", directory, err)
 	}
+	config.fenced, config.setFenced = context.WithCancel(context.Background())
 	config.Metrics.MustRegister(config.newGenerationGauge())
 	config.Metrics.MustRegister(config.newExpiryGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return config, nil
@@ -164,10 +181,10 @@ func LoadConfig(directory string) (*Config, error) {
 
 // parseSettings validates the role's settings and parses its keys.
 func (c *Config) parseSettings(settings *Settings) (err error) {
-	if err := pki.VerifyCredential(*c.GetCredential(), c.Cluster); err != nil {
+	if err := c.loadStatements(); err != nil {
 		return err
 	}
-	if c.roots, err = c.Cluster.NewCertPool(); err != nil {
+	if err := pki.VerifyCredential(*c.GetCredential(), c.Cluster); err != nil {
 		return err
 	}
 	switch c.Role {
@@ -181,7 +198,7 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 	}
 	_, err = ParseHost(c.Address)
 	c.trust.revokeNodes(settings.RevokedNodes)
-	return errors.Join(err, c.useSecrets(settings))
+	return errors.Join(err, ValidateSiteName(c.Site), c.useSecrets(settings))
 }
 
 // ListLedgerMembers returns the names and addresses of the cluster file's ledgers.

@@ -11,10 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// credentialCheckInterval is the least time between two reads of the credential file.
-const credentialCheckInterval = time.Second
+// CredentialCheckInterval is the least time between two reads of the credential file.
+const CredentialCheckInterval = time.Second
 
 // credentialFile is a node's credential, which follows its file.
 type credentialFile struct {
@@ -33,13 +34,16 @@ func newCredentialFile(path string, credential tls.Certificate) *credentialFile 
 }
 
 // GetCredential returns the node's credential. A renewed file takes effect within
-// credentialCheckInterval, for new connections. An unusable one is logged and ignored.
+// CredentialCheckInterval, for new connections. An unusable one is logged and ignored.
 func (c *Config) GetCredential() *tls.Certificate {
 	file := c.credential
-	if checkedAt := file.checkedAt.Load(); checkedAt != nil && time.Since(*checkedAt) >= credentialCheckInterval && file.checkedAt.CompareAndSwap(checkedAt, nil) {
+	if checkedAt := file.checkedAt.Load(); checkedAt != nil && time.Since(*checkedAt) >= CredentialCheckInterval && file.checkedAt.CompareAndSwap(checkedAt, nil) {
 		// A read error gives empty content, and loadRenewedCredential reports it once.
 		if content, _ := os.ReadFile(file.path); file.content == nil || !bytes.Equal(content, file.content) {
 			file.content = append([]byte{}, content...)
+			for _, statement := range protocol.DecodeStatements(content) {
+				c.receiveStatement(statement)
+			}
 			if err := c.loadRenewedCredential(); err != nil {
 				c.Logger.Error("keeping the previous credential", "path", file.path, "error", err)
 			}
@@ -60,7 +64,7 @@ func (c *Config) loadRenewedCredential() error {
 	if c.ReadClock().After(renewed.Leaf.NotAfter) {
 		return fmt.Errorf("credential expired at %v", renewed.Leaf.NotAfter)
 	}
-	if err := pki.VerifyCredential(renewed, c.Cluster); err != nil {
+	if err := pki.VerifyCredential(renewed, c.GetCluster()); err != nil {
 		return err
 	}
 	c.credential.current.Store(&renewed)

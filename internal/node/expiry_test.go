@@ -36,7 +36,7 @@ func TestConnectionEndsWhenThePeersCertificateExpires(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), valid.Address)
 	require.NoError(t, err)
 	server := httpserver.New(httpserver.Config{
-		TLS: valid.NewServerTLSConfig(), MaxConnectionCount: 10, Logger: slog.New(slog.DiscardHandler),
+		TLS: valid.NewServerTLSConfig(), WatchCertificate: valid.WatchCertificate, MaxConnectionCount: 10, Logger: slog.New(slog.DiscardHandler),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){alpn: func(conn *tls.Conn, _ pki.Identity) { _, _ = io.Copy(io.Discard, conn) }},
 	})
 	go func() { _ = server.ServeListener(listener) }()

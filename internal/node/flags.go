@@ -17,6 +17,7 @@ type Flags struct {
 	role              pki.Role
 	nodeDirectory     string
 	dataDirectory     string
+	site              string
 	listenAddress     string
 	peerListenAddress string
 	metricsAddress    string
@@ -31,6 +32,7 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 	flags := &Flags{role: role}
 	set.StringVar(&flags.nodeDirectory, "node", "", "node `directory` written by 'fedfence init' (required)")
 	set.StringVar(&flags.dataDirectory, "data", "", "data `directory` (default: data in the node directory)")
+	set.StringVar(&flags.site, "site", "", "`name` of the node's data center or city (default: site in "+SettingsFileName+")")
 	set.StringVar(&flags.listenAddress, "listen", "", "`host:port` to bind for clients (default: the advertised address)")
 	if role == pki.RoleAggregator {
 		set.StringVar(&flags.peerListenAddress, "peer-listen", "", "`host:port` to bind for other aggregators (default: the advertised peer address)")
@@ -68,6 +70,10 @@ func (f *Flags) LoadConfig() (*Config, error) {
 		}
 		config.Routes[address] = via
 	}
+	if err := ValidateSiteName(f.site); err != nil {
+		return nil, fmt.Errorf("--site: %w", err)
+	}
+	config.Site = cmp.Or(f.site, config.Site)
 	config.DataDirectory = cmp.Or(f.dataDirectory, config.DataDirectory)
 	config.ListenAddress = cmp.Or(f.listenAddress, config.ListenAddress)
 	config.PeerListenAddress = cmp.Or(f.peerListenAddress, config.PeerListenAddress)

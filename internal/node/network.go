@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	pingTimeout  = time.Second
 	// aggregatorPingInterval replaces pingInterval toward aggregators. They are many, and each call to one has a short timeout.
 	aggregatorPingInterval = 1500 * time.Millisecond
+	// probedPingInterval exceeds the time in which a few probes a second reach 128 nodes.
+	probedPingInterval = 30 * time.Second
 	// idleTimeout ends the pings of a connection that carries no requests.
 	idleTimeout = 90 * time.Second
 	// maxQueuedBytes bounds both a frame of a timed request's body and a socket's unsent bytes. Pings and other calls wait behind those.
@@ -58,14 +61,13 @@ func ParseHost(address string) (string, error) {
 func (c *Config) NewServerTLSConfig() *tls.Config {
 	config := &tls.Config{
 		MinVersion:       tls.VersionTLS13,
-		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCredential(), nil },
+		GetCertificate:   c.newCertificateSource(),
 		ClientAuth:       tls.VerifyClientCertIfGiven,
-		ClientCAs:        c.roots,
 		Time:             c.ReadClock,
 		VerifyConnection: c.verifyPeer,
 	}
 	c.useRotatingTicketKeys(config)
-	netconn.AcceptOfferedKeyShare(config)
+	c.useCurrentAuthorities(config)
 	return config
 }
 
@@ -82,11 +84,7 @@ func (c *Config) DialPeerUntilDeadline(ctx context.Context, role pki.Role, addre
 	if role.GetServerName() == "" {
 		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
 	}
-	destination := address
-	if via, ok := c.Routes[address]; ok {
-		destination = via
-	}
-	socket, err := (&net.Dialer{Control: netconn.MarkPriority}).DialContext(ctx, "tcp", destination)
+	socket, err := (&net.Dialer{Control: netconn.MarkPriority}).DialContext(ctx, "tcp", cmp.Or(c.Routes[address], address))
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
 	}
@@ -99,7 +97,7 @@ func (c *Config) DialPeerUntilDeadline(ctx context.Context, role pki.Role, addre
 	tlsConnection := tls.Client(revocable, &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		Certificates:     []tls.Certificate{*c.GetCredential()},
-		RootCAs:          c.roots,
+		RootCAs:          c.statements.current.Load().nodeRoots,
 		ServerName:       role.GetServerName(),
 		NextProtos:       offered,
 		Time:             c.ReadClock,
@@ -117,8 +115,8 @@ func (c *Config) DialPeerUntilDeadline(ctx context.Context, role pki.Role, addre
 	}
 	state := tlsConnection.ConnectionState()
 	peer, _ := pki.GetPeerIdentity(&state)
-	stopRevocationWatch, stopExpiryTimer := c.WatchRevocation(peer, func() { _ = socket.Close() }), pki.CloseAtExpiry(state, c.ReadClock(), socket)
-	revocable.stopWatching = func() { stopRevocationWatch(); stopExpiryTimer() }
+	stopRevocationWatch, stopCertificateWatch := c.WatchRevocation(peer, func() { _ = socket.Close() }), c.WatchCertificate(state, socket)
+	revocable.stopWatching = func() { stopRevocationWatch(); stopCertificateWatch() }
 	return tlsConnection, nil
 }
 
@@ -126,12 +124,20 @@ func (c *Config) DialPeerUntilDeadline(ctx context.Context, role pki.Role, addre
 // fail within the ping interval plus pingTimeout after a peer becomes unreachable. It has
 // no request timeout, because it also carries streams: callers set a deadline.
 func (c *Config) NewPeerClient(role pki.Role) *http.Client {
+	if role == pki.RoleAggregator {
+		return c.newPeerClient(role, aggregatorPingInterval)
+	}
+	return c.newPeerClient(role, pingInterval)
+}
+
+// NewQuietPeerClient is NewPeerClient for a caller that has many idle connections, and closes a dead one itself or can wait.
+func (c *Config) NewQuietPeerClient(role pki.Role) *http.Client {
+	return c.newPeerClient(role, probedPingInterval)
+}
+
+func (c *Config) newPeerClient(role pki.Role, interval time.Duration) *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	interval := pingInterval
-	if role == pki.RoleAggregator {
-		interval = aggregatorPingInterval
-	}
 	return &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			connection, err := c.DialPeer(ctx, role, address, "h2")

@@ -8,7 +8,15 @@ import (
 	"time"
 )
 
-type progressKey struct{}
+type (
+	progressKey struct{}
+	activityKey struct{}
+)
+
+// ObserveActivity returns a context in whose calls a ProgressClient reports each part of a response to RecordActivity.
+func (h *LinkHealth) ObserveActivity(ctx context.Context, peer string) context.Context {
+	return context.WithValue(ctx, activityKey{}, func() { h.RecordActivity(peer, time.Now()) })
+}
 
 // WithProgressTimeout returns a context for one call of a ProgressClient. It ends once no byte of the request's
 // or the response's body has been transferred for timeout, so a slow link can carry a body of any size.
@@ -37,6 +45,9 @@ func (c ProgressClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.Client.Do(request)
 	if isTimed && err == nil {
 		response.Body = progressBody{response.Body, recordProgress}
+	}
+	if recordActivity, isObserved := request.Context().Value(activityKey{}).(func()); isObserved && err == nil {
+		response.Body = progressBody{response.Body, recordActivity}
 	}
 	return response, err
 }

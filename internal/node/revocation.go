@@ -25,18 +25,21 @@ type trustState struct {
 	lifetimes sync.Map
 }
 
-// peerLifetime ends when its node is revoked.
+// peerLifetime ends when its node is revoked, or its certificate authority retired.
 type peerLifetime struct {
 	context.Context
 	cancel context.CancelFunc
 }
 
+func newPeerLifetime() *peerLifetime {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &peerLifetime{ctx, cancel}
+}
+
 func (t *trustState) getLifetime(name string) *peerLifetime {
 	lifetime, exists := t.lifetimes.Load(name)
 	if !exists {
-		created := new(peerLifetime)
-		created.Context, created.cancel = context.WithCancel(context.Background())
-		lifetime, _ = t.lifetimes.LoadOrStore(name, created)
+		lifetime, _ = t.lifetimes.LoadOrStore(name, newPeerLifetime())
 	}
 	return lifetime.(*peerLifetime)
 }
@@ -61,6 +64,9 @@ func mergeNames(first, second []string) []string {
 func (c *Config) verifyPeer(state tls.ConnectionState) error {
 	if state.DidResume && len(state.PeerCertificates) > 0 {
 		return errors.New("a session with a certificate cannot be resumed")
+	}
+	if len(state.VerifiedChains) > 0 && c.statements.current.Load().findIssuerLifetime(state) == nil {
+		return errors.New("the certificate's authority is not trusted for its role")
 	}
 	return protocol.CheckNodeCertificate(state.PeerCertificates, *c.trust.revokedNames.Load())
 }

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"math"
 	"net/http"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +19,8 @@ const (
 	minLeaderTenureMs = 2000
 	// maxListedRevocationCount of the latest revocations take half of protocol.MaxServerListSize.
 	maxListedRevocationCount = 30
+	// successorSequence makes every client of a replaced cluster fetch the statement.
+	successorSequence = math.MaxInt64
 )
 
 // ServerListSource holds the server list that a node advertises to clients. The zero
@@ -23,9 +28,12 @@ const (
 type ServerListSource struct {
 	current atomic.Pointer[confirmedServerList]
 	trust   atomic.Pointer[fedfencev1.NodeTrust]
+	// sequence is that of the node's statement, or successorSequence.
+	sequence atomic.Uint64
 }
 
 type confirmedServerList struct {
+	list         protocol.ServerList
 	encoded, tag string
 	confirmedAt  time.Time
 }
@@ -35,28 +43,41 @@ func (s *ServerListSource) ConfirmList(reply *fedfencev1.HeartbeatResponse) {
 	if reply.GetLeaderTenureMs() < minLeaderTenureMs {
 		return
 	}
-	var list protocol.ServerList
+	list := protocol.ServerList{Sequence: s.sequence.Load(), Aggregators: make([]protocol.Server, 0, len(reply.GetAggregators()))}
 	for _, member := range reply.GetMembers() {
 		// A member without an incarnation has never started.
 		if member.GetVoter() || member.GetIncarnation() != 0 {
-			list.Ledgers = append(list.Ledgers, protocol.Server{Name: member.GetName(), Address: member.GetAddress()})
+			list.Ledgers = append(list.Ledgers, protocol.Server{Name: member.GetName(), Address: member.GetAddress(), Site: member.GetSite()})
 		}
 	}
 	for _, presence := range reply.GetAggregators() {
-		list.Aggregators = append(list.Aggregators, protocol.Server{Name: presence.GetName(), Address: presence.GetDeviceAddress()})
+		list.Aggregators = append(list.Aggregators, protocol.Server{Name: presence.GetName(), Address: presence.GetDeviceAddress(), Site: presence.GetSite()})
 	}
 	revocations := s.trust.Load().GetRevocations()
 	for _, revocation := range revocations[max(0, len(revocations)-maxListedRevocationCount):] {
 		list.Revocations = append(list.Revocations, protocol.NodeRevocation{Name: revocation.GetName(), Signature: revocation.GetSignature()})
 	}
-	encoded := list.EncodeHeader()
-	s.current.Store(&confirmedServerList{encoded, protocol.ComputeServerListTag(encoded), time.Now()})
+	confirmed := &confirmedServerList{list: list, confirmedAt: time.Now()}
+	if previous := s.current.Load(); previous != nil && areListsEqual(previous.list, list) {
+		confirmed.encoded, confirmed.tag = previous.encoded, previous.tag
+	} else {
+		confirmed.encoded = list.EncodeHeader()
+		confirmed.tag = protocol.ComputeServerListTag(confirmed.encoded)
+	}
+	s.current.Store(confirmed)
+}
+
+func areListsEqual(a, b protocol.ServerList) bool {
+	return a.Sequence == b.Sequence && slices.Equal(a.Ledgers, b.Ledgers) && slices.Equal(a.Aggregators, b.Aggregators) && reflect.DeepEqual(a.Revocations, b.Revocations)
 }
 
 // GetUpdate returns the encoded list for a client that sent clientTag, or "" if it gets none.
 func (s *ServerListSource) GetUpdate(clientTag string) string {
 	if s == nil || clientTag == "" {
 		return ""
+	}
+	if s.sequence.Load() == successorSequence {
+		return protocol.ServerList{Sequence: successorSequence}.EncodeHeader()
 	}
 	if list := s.current.Load(); list != nil && list.tag != clientTag && time.Since(list.confirmedAt) < serverListLifetime {
 		return list.encoded

@@ -7,3 +7,4 @@
 - **Fix:** A later page undoes the rotations and the closure that follow its position. The first page reads all from one snapshot.
 - **Test:** `TestLaterAuditPageHasKeyGenerationAndClosureOfTheFirst` failed without the fix.
 - **Cost:** A later page of such an account reads the patient's later events. A closure that is repeated within one millisecond, around the first page, is missing from later pages.
+- **The case's set-up:** `/v2/check-in` is gone. A copy with a client of `/v3/session` passes. The tests above replace the case, as checked by another tester, a model.

@@ -7,3 +7,4 @@
 - **Fix:** Only an absence counts. Any other error, or an object in an archive tier, fails the command. 03b5111 had only made a second run retry.
 - **Test:** `TestObjectStoreErrorIsNotALostModel`. It fails without the fix.
 - **Cost:** None.
+- **The case's set-up:** `backup extend` is gone. A copy that names the survivors as sources of `restore` passes. The tests above replace the case, as checked by another tester, a model.

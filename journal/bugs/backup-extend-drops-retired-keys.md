@@ -7,3 +7,4 @@
 - **Fix:** Revocations are merged, and completed from the records.
 - **Test:** `TestStaleClusterFileRestoresNoTrust`. It fails without the fix.
 - **Cost:** The run after a rotation reads all records.
+- **The case's set-up:** `backup extend` is gone. A copy that names the survivors as sources of `restore` passes. `TestRestoreKeepsClosuresAndEndsNodeRevocations` checks the restored cluster file. The tests above replace the case, as checked by another tester, a model.

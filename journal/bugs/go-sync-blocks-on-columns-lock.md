@@ -7,3 +7,4 @@
 - **Fix:** Go locks only to change an entry, as Python does. In both, each of the two passes waits at most 1 s for all mandates. Go reads `null` as no entries.
 - **Test:** `TestRecordedColumnsNeedNoLock` and `TestColumnsFileMayHaveNullStudies`, which failed without the fix.
 - **Cost:** After a longer wait, only the next synchronization, revocation or participant records the columns.
+- **Later:** the stored columns and their Go tests were [replaced](../decisions/readers-without-columns.md).

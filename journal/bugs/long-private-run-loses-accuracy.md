@@ -1,7 +1,7 @@
 # A private ECG study of 100 rounds loses accuracy
 
 - **Status:** fixed
-- **Found by:** a model, in [Training under noise](../private-training.md#the-ecg-model).
+- **Found by:** a model, in [Training under noise](../decisions/private-training.md#the-ecg-model).
 - **Symptom:** class V F1 once fell from 0.88 to 0.65. In 20 offline runs the worst fall was from 0.89 to 0.74. None reached 0.65.
 - **Cause:** only `ecg_beats` had a constant server rate, so late versions kept moving with the noise. That run's F1 on the training records was still 0.90.
 - **Fix:** in a new study of more than 35 versions, the default rate decays over the study, and over at least 100 versions. An existing study can amend `fedadam.decay_versions`.

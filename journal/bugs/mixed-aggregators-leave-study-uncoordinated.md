@@ -7,3 +7,4 @@
 - **Fix:** While an aggregator of an earlier release is ready, all choose as it does. A fallback after a timeout was rejected unbuilt: it would delay failover, and two aggregators could still both choose themselves.
 - **Test:** `TestAggregatorsOfMixedReleasesAgreeOnEachCoordinator`, which fails without the fix.
 - **Cost:** Until the upgrade ends, broken links between aggregators and failures in single studies do not affect the choice.
+- **Later:** the code for aggregators of 1f132b5 and its unit test were deleted with [mirrors](../decisions/mirrors.md). A rolling upgrade now starts from 1716145b.

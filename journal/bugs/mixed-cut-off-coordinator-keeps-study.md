@@ -7,3 +7,4 @@
 - **Fix:** An aggregator sets `declines_coordination`, which every release reads, for as long as it reports a ready peer of an earlier release as unreachable or slow.
 - **Test:** `TestAggregatorCutOffFromAnEarlierReleaseDeclinesCoordination`, which fails without the fix.
 - **Cost:** While releases are mixed, one such link moves all of that aggregator's studies.
+- **Later:** the code for aggregators of 1f132b5 and its unit test were deleted with [mirrors](../decisions/mirrors.md). A rolling upgrade now starts from 1716145b.

@@ -1,7 +1,7 @@
 # Unrecorded violations of `overload.json` on one core might have concerned consent
 
 - **Status:** not reproduced
-- **Found by:** a model that [reviewed the fault tests](../fault-test-review.md), at `ae4f5aa`.
+- **Found by:** a model that [reviewed the fault tests](../measurements/fault-test-review.md), at `ae4f5aa`.
 - **Symptom:** `fedfence bench workloads/overload.json --server-cores 1` had 15 violations on a busy machine. Their kind was not recorded.
 - **Cause:** Probably short cohorts. The aggregator needs about 13.5 s of CPU time in 21 s, and cohorts shrink if it gets less. Invariant 10 has no exemption for overload.
   There were 36 further runs, at load averages of 53 to 168 on 32 cores: 12 at `ae4f5aa` and 24 at `a341b74`. Eight were confined to 2 to 10 cores, and three of those had 5,000 revocations by patients with an upload in an open round.

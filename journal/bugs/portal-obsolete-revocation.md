@@ -8,3 +8,4 @@
 - **Test:** `TestDecisionScenarios` runs the clients' common table, except the scenario that revokes by an unknown name, for which the page has no field.
   Two scenarios fail if a receipt settles only its own write.
 - **Cost:** None.
+- **Later:** No revocation covers another any more. The page sends all of them concurrently: see [the design](../decisions/portal-outbox-and-devices.md).

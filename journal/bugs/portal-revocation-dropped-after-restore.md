@@ -10,3 +10,5 @@
   That attempt also deselected every device after a restore. A mandate that only a restore ended now keeps its devices selected.
 - **Test:** `TestRevocationSignedForEarlierClusterEndsLaterMandate` and `TestDeviceOfSuspendedMandateStaysSelected`, which both fail with the first attempt. Also `TestRevocationThatIsPendingDuringRestoreIsSaved`, and the restore scenarios of `TestDecisionScenarios`.
 - **Cost:** Signing again lists the studies once. A revocation that release 116244a stored has no study name, and keeps its ID. If a restore lost the revocation of a removed device, a browser that never saw that revocation preselects the device.
+- **Later:** A revocation now names the exchange and the study, so it needs no new signature: see [the design](../decisions/portal-outbox-and-devices.md).
+- **The case's set-up:** An incomplete restore now suspends studies and grants. A copy that reconciles and reinstates passes. The tests above replace the case, as checked by another tester, a model.

@@ -5,5 +5,5 @@
 - **Symptom:** the banner stayed after another browser granted.
 - **Cause:** outcomes were not compared with the audit.
 - **Fix:** a saved outcome is shown only while the audit agrees.
-- **Test:** `TestRemovedDeviceIsNotSelectedInAnotherBrowser`, seen to fail in Chromium with the fix removed.
+- **Test:** `TestRemovedDeviceIsNotOfferedByAnotherBrowserThatLinkedIt`, seen to fail in Chromium with the fix removed.
 - **Cost:** none.

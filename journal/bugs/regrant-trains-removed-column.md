@@ -8,3 +8,4 @@
 - **Test:** `TestRemovedColumnIsNotReadUnderANewGrant`, `test_removed_column_is_not_read_under_a_new_grant`.
   Both fail if only the current mandate's columns count.
 - **Cost:** a new file of format 1. An app that was changed to omit the column must use `ReadColumns` or `read_columns`.
+- **Later:** the stored columns and their Go tests were [replaced](../decisions/readers-without-columns.md).

@@ -1,6 +1,6 @@
 # A finally rejected consent write applied later
 
-- **Status:** fixed
+- **Status:** fixed. [Signed writes](../decisions/signed-writes.md) have since replaced the stored authentication failures, and their tests.
 - **Found by:** a tester (a model).
 - **Symptom:** a duplicate applied after the cause had ended: a revocation of an unused study ID, and a grant that preceded the authorization of its key.
 - **Cause:** only rejections of authenticated grants were stored.

@@ -7,4 +7,4 @@
 - **Fix:** Quotas per credential holder, and a limit on unapproved studies in the ledger (03b5111).
 - **Test:** `TestCommandsAreChargedBeforeTheyAreProposed` and `TestUnapprovedStudiesOfOneOwnerAreBounded`. The case passes.
   Both tests fail without the researcher's quota and the limit on unapproved studies.
-- **Cost:** The quotas in `docs/limits.md`.
+- **Cost:** The quotas in `docs/reference/limits.md`.

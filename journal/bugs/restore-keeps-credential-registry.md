@@ -7,3 +7,4 @@
 - **Fix:** From cluster version 3 it also clears the registry, in the ledger and in `verify`. Researchers without a valid credential keep their entries, so their studies stay stopped.
 - **Test:** `TestRestoreForgetsTheCertificatesOfTheOldAuthority`. It fails without the fix.
 - **Cost:** A new rule of cluster version 3. Revocations after the backup must be repeated.
+- **The case's set-up:** An incomplete restore now suspends studies and grants. A copy that reconciles and reinstates passes. The tests above replace the case, as checked by another tester, a model.

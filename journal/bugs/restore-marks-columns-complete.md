@@ -7,3 +7,4 @@
 - **Fix:** If `cluster.json` has `previous_ids`, Go and Python count all terms that were approved before such a grant. Terms that the restore lost cannot be listed, so they count only if the device has recorded them.
 - **Test:** `test_upgraded_linked_device_checks_the_terms_from_before_a_restore`, and the history `restored` of `TestUpgradedLinkedDeviceChecksEarlierTermsOnce`, failed without the fix.
 - **Cost:** In a restored cluster, a device that 1f132b5 paired makes two more ledger calls per study, once. It needs `ReadColumns` in a study that has removed a column, also if its patient joined after the removal.
+- **Later:** the stored columns and their Go tests were [replaced](../decisions/readers-without-columns.md).

@@ -7,3 +7,4 @@
 - **Fix:** While an upload waits for memory, the holders are screened again, and those with a final refusal are evicted. The limit counts by mandate and round, so more device keys add nothing. Several mandates in studies with large models can still fill the budget while their rounds are open.
 - **Test:** `TestSlowUploadYieldsItsMemoryOnceItsRoundHasEnded`, which fails without the fix.
 - **Cost:** One ticket check per holder and 100 ms while the budget is full.
+- **The case's set-up:** `/v2/check-in` is gone. A copy with a client of `/v3/session` passes. The tests above replace the case, as checked by another tester, a model.

@@ -7,3 +7,4 @@
 - **Fix:** The [end of the source](statement-omits-uncommitted-version.md) bounds it too.
 - **Test:** `TestOpenPeriodEndsWithItsSource` failed without the fix.
 - **Cost:** None.
+- **The case's set-up:** `/v2/check-in` is gone. A copy with a client of `/v3/session` passes. The tests above replace the case, as checked by another tester, a model.

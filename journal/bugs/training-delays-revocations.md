@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model's measurement of release 1f132b5 on three full 4-core servers.
 - **Symptom:** Revocations took 3.0 s at p99 while 88% of the devices were still selected. One failed replica caused 74,000 `stale_view` refusals.
-- **Cause:** That release had no signal from replicas to aggregators. [Yielding](../yielding.md) added one, but left two gaps:
+- **Cause:** That release had no signal from replicas to aggregators. [Yielding](../decisions/yielding.md) added one, but left two gaps:
   - Training kept 200 selections per second and core however late the revocations were.
   - A declined device soon has no token left. With random bytes instead, it got a whole handshake and then a refusal, which the limit did not cover. Aggregators then used as much CPU time as before.
 

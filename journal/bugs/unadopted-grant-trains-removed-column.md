@@ -7,3 +7,4 @@
 - **Fix:** Go and Python also record them when they sign a grant, with those of the stored mandate that it supersedes. A linked device signs nothing, and needed [another fix](linked-device-trains-removed-column.md).
 - **Test:** `TestRemovedColumnOfAnUnusedGrantIsNotRead`, which failed without the fix, and `test_removed_column_of_an_unused_grant_is_not_read`.
 - **Cost:** Each grant from an identity file also writes `FILE.columns`.
+- **Later:** the stored columns and their Go tests were [replaced](../decisions/readers-without-columns.md).

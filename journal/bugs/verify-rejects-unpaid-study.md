@@ -7,3 +7,4 @@
 - **Fix:** The replay allows it too.
 - **Test:** `TestRandomLedgersVerifyAndPayEachVersionOnce` failed without the fix. With it, 1,000 random ledgers of all three cluster versions verify.
 - **Cost:** None.
+- **The case's set-up:** `/v2/check-in` is gone. A copy with a client of `/v3/session` passes. The tests above replace the case, as checked by another tester, a model.

@@ -1,11 +1,12 @@
 # Devices with execution windows shorten cohorts
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a tester, a model, with the Go client on real processes.
 - **Symptom:** A study had a cohort of 30, 40 always-on devices, and 60 that ran for one round and slept for a mean of 8. With no fault, cohorts were 90 to 93% full, and the smallest had 14 patients, while always-on devices were refused. Release 1f132b5 fills every cohort, but gives the devices with windows about 70 turns instead of 300. In the simulation, single rounds fall to 16% if a third of the devices wake about once in two rounds.
 - **Cause:** Always-on devices come early in a round, and a refused one does not return in it. Three estimates refuse too many of them. `mayLackPatients` counts sleeping devices as online, so the patients who are ahead seem unnecessary. `isShort` allows for no variance in the number of devices that will wake. The forecast counts some refused devices as supply.
-- **Fix:** None. Each attempt in the table left short rounds, and lowered fair shares or let polling devices exceed the lead of two turns more often. A related [stall](refused-windowed-devices-stall-training.md) is fixed.
-- **Test:** `TestKnownBugWindowedDevicesShortenCohorts`.
+- **Fix:** [The scheduler without bookings](../decisions/scheduler-without-bookings.md) reserves nothing for devices that may wake. It lengthens the window instead, so always-on devices fill the rest at its end. The simulated mean cohort is 100%, and the lowest fair share 0.96.
+- **Earlier attempts, with bookings:** None. Each attempt in the table left short rounds, and lowered fair shares or let polling devices exceed the lead of two turns more often. A related [stall](refused-windowed-devices-stall-training.md) is fixed.
+- **Test:** `TestWindowedDevicesLeaveNoCohortShort`.
 - **Cost:** None.
 
 The attempts were simulated before the fix of the stall. The first two figures are the mean cohort and the fair share of the devices with windows, in 10 seeds of the workload above.

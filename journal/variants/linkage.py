@@ -1,4 +1,4 @@
-"""Share of mandates that two studies' manifests link, by the turns that a device missed. See ../fourth-review.md."""
+"""Share of mandates that two studies' manifests link, by the turns that a device missed. See ../measurements/fourth-review.md."""
 
 import numpy as np
 

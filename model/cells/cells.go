@@ -14,8 +14,6 @@ var (
 	missingMarkers          = []string{"", "?", "na", "n/a", "#n/a", "nan", "null"}
 	unknownPattern          = regexp.MustCompile(`(?i)^(unk|unknown|missing|not (known|reported|recorded|available)|\.|-{2,}|[–—])$`)
 	spreadsheetErrorPattern = regexp.MustCompile(`(?i)^(#[a-z/0]+[!?]|err:[0-9]{3})$`)
-	// answerPattern matches the words whose letter case, unlike that of the genotypes AA and Aa, has no meaning.
-	answerPattern = regexp.MustCompile(`(?i)^(yes|no|có|không)$`)
 	// wholeNumberPattern matches an integer without leading zeros, and any decimals that are zero.
 	wholeNumberPattern = regexp.MustCompile(`^(0|-?[1-9][0-9]*)(?:[.,]0+)?$`)
 	// scientificPattern matches the format %e, which no code has.
@@ -35,8 +33,8 @@ func IsSpreadsheetError(cell string) bool {
 	return spreadsheetErrorPattern.MatchString(strings.TrimSpace(cell))
 }
 
-// IsUnknown reports whether cell is missing, a spreadsheet error, or a word such as UNK. The word may be a category
-// of its own, but it is neither equal to another value nor different from it.
+// IsUnknown reports whether cell is missing, a spreadsheet error, or a word such as UNK. Such a cell
+// is a missing value, unless its column lists it as a category.
 func IsUnknown(cell string) bool {
 	return IsMissing(cell) || IsSpreadsheetError(cell) || unknownPattern.MatchString(strings.TrimSpace(cell))
 }
@@ -92,29 +90,3 @@ func FindValue(values []string, cell string) int {
 
 // HasValue is FindValue for one value.
 func HasValue(cell, value string) bool { return FindValue([]string{value}, cell) == 0 }
-
-func isSameAnswer(cell, value string) bool {
-	return answerPattern.MatchString(CleanText(value)) && strings.EqualFold(CleanText(cell), CleanText(value))
-}
-
-// CompareValue reports whether cell is in the relation operator, one of = != < <= > >=, to value.
-// An unknown cell is in none, unless it is value itself. Only numbers are ordered.
-func CompareValue(cell, operator, value, decimalSeparator string) bool {
-	number, isNumber := ParseNumber(cell, decimalSeparator)
-	if operator == "=" || operator == "!=" {
-		if expected, ok := ParseNumber(value, DecimalPoint); ok && isNumber && number == expected && scientificPattern.MatchString(NormalizeValue(cell)) {
-			return operator == "="
-		}
-		if _, isWholeNumber := TrimZeroDecimals(value); isWholeNumber && isNumber {
-			cell = removeGrouping(NormalizeValue(cell), decimalSeparator)
-		}
-		if HasValue(cell, value) || decimalSeparator == DecimalComma && HasValue(replaceDecimalComma(cell), value) {
-			return operator == "="
-		}
-		return operator == "!=" && !IsUnknown(cell) && !isSameAnswer(cell, value)
-	}
-	limit, _ := ParseNumber(value, DecimalPoint)
-	return isNumber && (number < limit && strings.HasPrefix(operator, "<") ||
-		number > limit && strings.HasPrefix(operator, ">") ||
-		number == limit && strings.HasSuffix(operator, "="))
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func readVectors[Section any](t *testing.T, name string) (section Section) {
@@ -53,13 +54,14 @@ func TestCategoryVectors(t *testing.T) {
 	}
 }
 
+// The vectors freeze the meaning of criteria in terms of format 1.
 func TestComparisonVectors(t *testing.T) {
 	for _, vector := range readVectors[[]struct {
 		Operator, Value, Separator string
 		Matching, Other            []string
 	}](t, "comparisons") {
 		for index, cell := range append(vector.Matching, vector.Other...) {
-			require.Equal(t, index < len(vector.Matching), cells.CompareValue(cell, vector.Operator, vector.Value, vector.Separator),
+			require.Equal(t, index < len(vector.Matching), protocol.Criterion{Operator: vector.Operator, Value: vector.Value}.MatchesLocalCell(cell, vector.Separator),
 				"%q %s %s", cell, vector.Operator, vector.Value)
 		}
 	}

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -11,6 +12,8 @@ const (
 	DecimalPoint = "."
 	DecimalComma = ","
 )
+
+var ambiguousPattern = regexp.MustCompile(`^[-+\x{2212}]?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 
 // groupedNumbers match a number with thousands separators, by its decimal separator.
 var groupedNumbers = map[string]*regexp.Regexp{
@@ -28,11 +31,35 @@ func ParseNumber(cell, decimalSeparator string) (value float64, isNumber bool) {
 	return parseUngrouped(removeGrouping(cell, decimalSeparator), decimalSeparator)
 }
 
+// parseEitherNumber prefers the decimal point.
+func parseEitherNumber(cell string) (float64, bool) {
+	if number, isNumber := ParseNumber(cell, DecimalPoint); isNumber {
+		return number, true
+	}
+	return ParseNumber(cell, DecimalComma)
+}
+
 // IsNumber reports whether cell is a number with either decimal separator.
 func IsNumber(cell string) bool {
-	_, hasPointSyntax := ParseNumber(cell, DecimalPoint)
-	_, hasCommaSyntax := ParseNumber(cell, DecimalComma)
-	return hasPointSyntax || hasCommaSyntax
+	_, isNumber := parseEitherNumber(cell)
+	return isNumber
+}
+
+// IsAmbiguousNumber reports whether the separator in a cell such as 1,000 may separate decimals or thousands.
+func IsAmbiguousNumber(cell string) bool {
+	cell = strings.TrimSpace(cell)
+	return len(cell) > 4 && strings.ContainsAny(cell[len(cell)-4:len(cell)-3], ".,") && ambiguousPattern.MatchString(cell)
+}
+
+// HasDigit reports whether cell has an ASCII digit.
+func HasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }
+
+// ValidateDecimalSeparator accepts DecimalPoint, DecimalComma and "".
+func ValidateDecimalSeparator(separator string) error {
+	if separator != "" && separator != DecimalPoint && separator != DecimalComma {
+		return fmt.Errorf("decimal_separator is %.40q, expected %q or %q", separator, DecimalPoint, DecimalComma)
+	}
+	return nil
 }
 
 // replaceMinusSign replaces the U+2212 that spreadsheets write for negative numbers in some locales.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // summarizeColumn gives each of 11 devices one of the values from first to first + 10.
@@ -53,5 +54,19 @@ func TestNoisyStatisticsArePossibleForTheirRange(t *testing.T) {
 		mean, deviation := report.Columns[0].Mean.Value, report.Columns[0].Deviation.Value
 		require.LessOrEqual(t, deviation, math.Sqrt((80-mean)*(mean-20)))
 		require.LessOrEqual(t, report.Columns[1].Bins[0].Value, report.RecordCount.Value)
+	}
+}
+
+func TestRanksPoolOnlyWithRoundsOfTheSameParameters(t *testing.T) {
+	planned := &query.Ranking{RecordLimit: query.RecordLimit{MaxRecordCount: 1}, Edges: []float64{0.5}}
+	for _, definition := range []query.ScoreDefinition{planned, query.NewSubgroups(query.Grouping{Name: "x", CutPoints: []float64{0}}, planned)} {
+		vectors := [][]float64{make([]float64, definition.CountValues())}
+		first, err := tensor.ParseModel(runQuery(t, definition, vectors, 0, 0))
+		require.NoError(t, err)
+		// Each version of runQuery has the parameter 1.
+		for parameter, expectedCount := range map[float32]int{1: 2, 0.5: 1} {
+			next := query.ContinueRanking(definition, first.Metadata, []float32{parameter})
+			require.Equal(t, expectedCount, parseReport(t, runQuery(t, next, vectors, 0, 0)).PooledRoundCount)
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (e *Evaluation) fillClassification(report *Report, recordCount noisySum, su
 	if e.isDetailedBinary() {
 		report.Metrics = append(report.Metrics,
 			NamedEstimate{"mean_predicted", probabilityRange.estimateMean(scalars[len(scalars)-1], recordCount, e.RecordLimit)},
-			NamedEstimate{"mean_observed", estimateShare(addSums(positives...), addSums(negatives...))})
+			NamedEstimate{MetricMeanObserved, estimateShare(addSums(positives...), addSums(negatives...))})
 	}
 }
 

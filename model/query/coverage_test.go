@@ -130,7 +130,7 @@ func sumPredictions(t *testing.T, evaluation *Evaluation, patientCount int, logi
 			}
 		}
 		residual := 1 - prediction.Probabilities[prediction.ActualClass]
-		values, err := evaluation.ComputeValues(Scores{1, map[string]float64{MetricSquaredError: residual * residual}, []Prediction{prediction}})
+		values, err := evaluation.ComputeValues(Scores{RecordCount: 1, Metrics: map[string]float64{MetricSquaredError: residual * residual}, Predictions: []Prediction{prediction}})
 		require.NoError(t, err)
 		floats.Add(sums, values)
 	}

@@ -77,6 +77,14 @@ func (s noisySum) scaleSum(factor float64) noisySum {
 	return noisySum{factor * s.value, factor * factor * s.variance, math.Abs(factor) * s.roundingError, factor * s.adjustment}
 }
 
+func scaleSums(sums []noisySum, factor float64) []noisySum {
+	scaled := make([]noisySum, len(sums))
+	for i, sum := range sums {
+		scaled[i] = sum.scaleSum(factor)
+	}
+	return scaled
+}
+
 func (s noisySum) computeMargin() float64 { return privacy.MarginDeviations * math.Sqrt(s.variance) }
 
 func (s noisySum) estimateCount() Estimate {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // MaxClassCount bounds the classes of a confusion matrix.
@@ -51,6 +49,8 @@ type Scores struct {
 	Metrics map[string]float64
 	// Predictions has one element per record, if the model classifies.
 	Predictions []Prediction
+	// SplitByColumn is optional. It returns the scores of the records with each distinct cell of a signed column, for Subgroups.
+	SplitByColumn func(name string) (map[string]Scores, error)
 }
 
 // FormatConfusionName returns the key in Scores.Metrics of the records with the given class indexes.
@@ -165,13 +165,5 @@ func (e *Evaluation) fillReport(report *Report, recordCount noisySum, sums []noi
 func (e *Evaluation) PredictReport(scores Scores, patientCount, noiseDeviation float64) (*Report, error) {
 	limited := *e
 	limited.MaxRecordCount = 1
-	values, err := limited.ComputeValues(scores)
-	if err != nil {
-		return nil, err
-	}
-	result := tensor.QueryResult{Kind: e.GetKind(), NoiseDeviation: noiseDeviation}
-	for _, value := range values {
-		result.Sums = append(result.Sums, tensor.FixedWidthFloat(patientCount*value))
-	}
-	return newReport(&limited, result), nil
+	return PredictReport(&limited, Assumptions{PatientCount: patientCount, NoiseDeviation: noiseDeviation, Scores: scores}, 1)
 }

@@ -57,13 +57,13 @@ func (e *Evaluation) validateHistogram(metricNames []string) error {
 	return nil
 }
 
-func (e *Evaluation) checkPredictions(scores Scores) error {
+func (s Scores) checkPredictions(classCount int) error {
 	isInvalid := func(p Prediction) bool {
-		return len(p.Probabilities) != len(e.Classes) || p.ActualClass < 0 || p.ActualClass >= len(e.Classes) ||
+		return len(p.Probabilities) != classCount || p.ActualClass < 0 || p.ActualClass >= classCount ||
 			!(slices.Min(p.Probabilities) >= 0 && slices.Max(p.Probabilities) <= 1)
 	}
-	if len(scores.Predictions) != scores.RecordCount || slices.ContainsFunc(scores.Predictions, isInvalid) {
-		return fmt.Errorf("predictions must have, for each record, a class index below %d and as many probabilities from 0 to 1", len(e.Classes))
+	if len(s.Predictions) != s.RecordCount || slices.ContainsFunc(s.Predictions, isInvalid) {
+		return fmt.Errorf("predictions must have, for each record, a class index below %d and as many probabilities from 0 to 1", classCount)
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (e *Evaluation) countPredictions(scores Scores) ([]float64, error) {
 		}
 		return matrix, nil
 	}
-	if err := e.checkPredictions(scores); err != nil {
+	if err := scores.checkPredictions(size); err != nil {
 		return nil, err
 	}
 	var normalizedSum float64

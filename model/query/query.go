@@ -1,7 +1,7 @@
 // Package query defines federated statistics and evaluation: what a researcher asks, the
 // vector with which a device answers, and the estimates that the sum of those vectors gives.
 //
-// The servers add the vectors of any kind of query. docs/device-protocol.md specifies the vectors.
+// The servers add the vectors of any kind of query. docs/reference/device-protocol.md specifies the vectors.
 package query
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // The kinds of query.
@@ -23,6 +24,11 @@ const (
 	KindExactStatistics = "statistics/2"
 	// KindDetailedEvaluation adds the counts of clamped values, and a histogram of the predicted probabilities.
 	KindDetailedEvaluation = "evaluation/2"
+	// KindRanking, KindSubgroups, KindRegression and KindSurvival are those of the types with these names.
+	KindRanking    = "evaluation/3"
+	KindSubgroups  = "evaluation/4"
+	KindRegression = "coefficients/1"
+	KindSurvival   = "survival/1"
 )
 
 // FormatKind returns a kind without its version.
@@ -31,7 +37,7 @@ func FormatKind(kind string) string {
 	return name
 }
 
-// Definition is a *Statistics or an *Evaluation.
+// Definition is a RecordDefinition or a ScoreDefinition.
 type Definition interface {
 	// GetKind returns one of the kinds of query.
 	GetKind() string
@@ -43,6 +49,56 @@ type Definition interface {
 	computeScale() float64
 	// fillReport takes the sums that follow the record count.
 	fillReport(report *Report, recordCount noisySum, sums []noisySum)
+	// predictValues returns the mean vector of a device with one record.
+	predictValues(assumptions Assumptions) ([]float64, error)
+}
+
+// RecordDefinition is a *Statistics, a *Regression or a *Survival. A device answers it from its records, without the model.
+type RecordDefinition interface {
+	Definition
+	// ListColumnNames returns the columns that ComputeValues reads.
+	ListColumnNames() []string
+	// ComputeValues returns a device's vector. cellsByColumn has one cell per record for each of ListColumnNames.
+	ComputeValues(cellsByColumn map[string][]string) ([]float64, error)
+}
+
+// ScoreDefinition is an *Evaluation, a *Ranking or a *Subgroups. A device answers it from the model's scores on its held-out records.
+type ScoreDefinition interface {
+	Definition
+	// ComputeValues returns a device's vector.
+	ComputeValues(scores Scores) ([]float64, error)
+}
+
+// CheckSignedColumns returns an error unless terms list every column that definition, which may be nil, names.
+func CheckSignedColumns(definition Definition, terms *protocol.Terms) error {
+	named, namesColumns := definition.(interface{ ListColumnNames() []string })
+	if !namesColumns {
+		return nil
+	}
+	isSigned := make(map[string]bool)
+	for _, field := range terms.Fields {
+		for _, name := range field.Columns {
+			isSigned[name] = true
+		}
+	}
+	for _, name := range named.ListColumnNames() {
+		if !isSigned[name] {
+			return fmt.Errorf("query names the column %q, which the terms do not list", name)
+		}
+	}
+	return nil
+}
+
+// NeedsPredictions reports whether the Scores for definition must have Predictions.
+func NeedsPredictions(definition Definition) bool {
+	switch d := definition.(type) {
+	case *Subgroups:
+		return NeedsPredictions(d.getGroupDefinition(0))
+	case *Evaluation:
+		return d.countBins() > 0
+	}
+	_, isRanking := definition.(*Ranking)
+	return isRanking
 }
 
 // EncodeDefinition returns the query that Client.RequestQuery takes.
@@ -66,13 +122,24 @@ func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, e
 		definition = &Statistics{OmitsExactMoments: kind == KindStatistics}
 	case KindEvaluation, KindDetailedEvaluation:
 		definition = &Evaluation{IsDetailed: kind == KindDetailedEvaluation}
+	case KindRanking:
+		definition = new(Ranking)
+	case KindSubgroups:
+		definition = new(Subgroups)
+	case KindRegression:
+		definition = new(Regression)
+	case KindSurvival:
+		definition = new(Survival)
 	default:
-		return nil, fmt.Errorf("query has the kind %q, expected version 1 or 2 of statistics or evaluation", kind)
+		return nil, fmt.Errorf("query has the kind %q, which this release does not know", kind)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(definition); err != nil {
 		return nil, fmt.Errorf("query definition: %w", err)
+	}
+	if grouped, isGrouped := definition.(*Subgroups); isGrouped && grouped.Evaluation != nil {
+		grouped.Evaluation.IsDetailed = true
 	}
 	if err := definition.validateFields(); err != nil {
 		return nil, fmt.Errorf("query definition: %w", err)
@@ -100,6 +167,10 @@ type RecordLimit struct {
 func (l RecordLimit) getRecordLimit() RecordLimit { return l }
 
 func (l RecordLimit) isBounded() bool { return l.MaxRecordCount > 0 }
+
+// computeDesignEffect returns the factor of a sampling variance. The sums do not show how a device's
+// records are correlated, so it is that of MaxRecordCount equal ones.
+func (l RecordLimit) computeDesignEffect() float64 { return float64(max(l.MaxRecordCount, 1)) }
 
 // computeVectorScale returns the factor of all values, given the largest squared norm of one record's values.
 func (l RecordLimit) computeVectorScale(maxSquaredNorm int) float64 {

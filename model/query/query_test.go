@@ -150,7 +150,9 @@ func TestMarginsCoverThePooledValueIn95PercentOfRounds(t *testing.T) {
 	}
 }
 
-func TestNumberWithADecimalCommaIsNotMissing(t *testing.T) {
-	_, err := newStatistics(0).ComputeValues(cells{"age": {"80,5"}, "sex": {"F"}})
-	require.ErrorContains(t, err, `column "age" has a number with a decimal comma`)
+func TestUnreadableNumberIsNotMissing(t *testing.T) {
+	for _, cell := range []string{"80,5", "≥90", "High"} {
+		_, err := newStatistics(0).ComputeValues(cells{"age": {cell}, "sex": {"F"}})
+		require.ErrorContains(t, err, `column "age" has a cell with text or a decimal comma`)
+	}
 }

@@ -9,19 +9,25 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-// Report is the result of a query. Statistics have Columns, and an evaluation has Metrics and perhaps the fields after it.
+// Report is the result of a query. Statistics have Columns, a Regression has Fit, a Survival has Curves,
+// Subgroups have Groups, and any other evaluation has Metrics and perhaps the fields after it.
 type Report struct {
 	Kind             string `json:"kind"`
 	ContributorCount uint64 `json:"contributor_count"`
 	RecordLimit
 	RecordCount Estimate        `json:"record_count"`
 	Columns     []ColumnSummary `json:"columns,omitempty"`
+	Fit         *Fit            `json:"fit,omitempty"`
+	Curves      []SurvivalCurve `json:"curves,omitempty"`
+	Groups      []GroupReport   `json:"groups,omitempty"`
 	Metrics     []NamedEstimate `json:"metrics,omitempty"`
 	Classes     []ClassSummary  `json:"classes,omitempty"`
 	// Calibration has, for each interval of the predicted probability, the share of those predictions that were true.
 	Calibration []NamedEstimate `json:"calibration,omitempty"`
 	// ClampedShares has, for each metric, the share of the records whose device's mean was outside the metric's range.
 	ClampedShares []NamedEstimate `json:"clamped_shares,omitempty"`
+	// PooledRoundCount is the number of consecutive versions that the metrics of a Ranking come from.
+	PooledRoundCount int `json:"pooled_rounds,omitzero"`
 }
 
 // ParseReport returns the result in the file of a version that a query published.
@@ -30,15 +36,22 @@ func ParseReport(file []byte) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, ok := metadata[tensor.QueryResultKey]
-	if !ok {
-		return nil, errors.New("version is not the result of a query")
-	}
-	definition, result, err := parseResult(encoded)
+	definition, result, err := parseVersionResult(metadata)
 	if err != nil {
 		return nil, err
 	}
+	if err := removeRoundsOfOtherModels(listRankings(definition), file); err != nil {
+		return nil, err
+	}
 	return newReport(definition, result), nil
+}
+
+func parseVersionResult(metadata map[string]string) (Definition, tensor.QueryResult, error) {
+	encoded, ok := metadata[tensor.QueryResultKey]
+	if !ok {
+		return nil, tensor.QueryResult{}, errors.New("version is not the result of a query")
+	}
+	return parseResult(encoded)
 }
 
 func parseResult(encoded string) (Definition, tensor.QueryResult, error) {
@@ -107,7 +120,7 @@ func ParseStandardization(metadata map[string]string) (map[string]Standardizatio
 	return statistics.computeStandardization(sums[0], sums[1:]), nil
 }
 
-// ListEstimates returns all numbers of the report, each with a name that needs no context.
+// ListEstimates returns the numbers of the report, besides Fit and Curves, each with a name that needs no context.
 func (r *Report) ListEstimates() []NamedEstimate {
 	estimates := append([]NamedEstimate{{"records", &r.RecordCount}}, r.Metrics...)
 	addEstimates := func(prefix string, added ...NamedEstimate) {
@@ -129,21 +142,41 @@ func (r *Report) ListEstimates() []NamedEstimate {
 		addEstimates(prefix, NamedEstimate{"precision", class.Precision}, NamedEstimate{"recall", class.Recall}, NamedEstimate{"F1", class.F1})
 		addEstimates(prefix+"predicted as ", class.Predictions...)
 	}
+	for _, group := range r.Groups {
+		addEstimates(group.Name+": ", group.ListEstimates()...)
+	}
 	return estimates
 }
 
-// ListNotes returns the sentences that a reader of ListEstimates needs.
+// ListNotes returns the sentences that a reader of ListRows needs.
 func (r *Report) ListNotes() []string {
 	notes := []string{}
+	if r.Fit != nil {
+		notes = r.Fit.listNotes()
+	}
+	if r.Fit != nil || r.Curves != nil {
+		notes = append(notes, "Parentheses have 95% confidence intervals, which include sampling error and any privacy noise.")
+	}
+	if r.PooledRoundCount > 1 {
+		notes = append(notes, fmt.Sprintf("The metrics pool this version's round with the %d before it.", r.PooledRoundCount-1))
+	}
 	if r.RecordCount.Margin > 0 {
 		notes = append(notes, "± is the 95% margin of the privacy noise, without sampling error. A dash means too few records for that noise.")
 	} else if slices.ContainsFunc(r.ListEstimates(), func(e NamedEstimate) bool { return e.Estimate != nil && e.Margin > 0 }) {
 		notes = append(notes, "± bounds the error of the AUC's bins, or the rounding error, which a narrower range lowers.")
 	}
-	if r.isBounded() {
+	if r.isBounded() && (r.Fit != nil || r.Curves != nil || r.PooledRoundCount > 0) {
+		notes = append(notes, fmt.Sprintf("A device's records count as at most %d.", r.MaxRecordCount))
+	} else if r.isBounded() {
 		notes = append(notes, fmt.Sprintf("A device's records count as at most %d, and values are clamped to their ranges.", r.MaxRecordCount))
 	}
-	for _, share := range r.ClampedShares {
+	shares := slices.Clone(r.ClampedShares)
+	for _, group := range r.Groups {
+		for _, share := range group.ClampedShares {
+			shares = append(shares, NamedEstimate{group.Name + ": " + share.Name, share.Estimate})
+		}
+	}
+	for _, share := range shares {
 		if share.Value > share.Margin {
 			notes = append(notes, fmt.Sprintf("The metric %q is biased, because values were clamped. Evaluate again with a wider range.", share.Name))
 		}

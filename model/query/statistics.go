@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -82,18 +83,7 @@ func (s *Statistics) ListColumnNames() []string {
 
 // CheckSignedColumns returns an error unless terms list every column of s.
 func (s *Statistics) CheckSignedColumns(terms *protocol.Terms) error {
-	isSigned := make(map[string]bool)
-	for _, field := range terms.Fields {
-		for _, name := range field.Columns {
-			isSigned[name] = true
-		}
-	}
-	for _, column := range s.Columns {
-		if !isSigned[column.Name] {
-			return fmt.Errorf("query names the column %q, which the terms do not list", column.Name)
-		}
-	}
-	return nil
+	return CheckSignedColumns(s, terms)
 }
 
 func (s *Statistics) validateFields() error {
@@ -133,8 +123,7 @@ func (s *Statistics) computeScale() float64 {
 }
 
 // ComputeValues returns a device's vector. cellsByColumn has one cell per record for each of
-// ListColumnNames. An empty cell is missing, and so is one that is not a number in a numeric column.
-// A decimal comma is an error there.
+// ListColumnNames. In a numeric column, a cell that is neither missing nor a number with a decimal point is an error.
 func (s *Statistics) ComputeValues(cellsByColumn map[string][]string) ([]float64, error) {
 	recordCount := len(cellsByColumn[s.Columns[0].Name])
 	values := []float64{float64(recordCount)}
@@ -145,8 +134,8 @@ func (s *Statistics) ComputeValues(cellsByColumn map[string][]string) ([]float64
 		}
 		sums := make([]float64, column.countValues())
 		for _, cell := range cells {
-			if column.isNumeric() && hasDecimalComma(cell) {
-				return nil, fmt.Errorf("column %q has a number with a decimal comma, expected a decimal point", column.Name)
+			if column.isNumeric() && isMalformedNumber(cell) {
+				return nil, fmt.Errorf("column %q has a cell with text or a decimal comma, expected a number with a decimal point, or a declared missing value", column.Name)
 			}
 			column.addCell(sums, cell, s.RecordLimit)
 		}
@@ -167,9 +156,20 @@ func (c Column) countValues() int {
 	return firstCategoryIndex + len(c.Categories)
 }
 
-func hasDecimalComma(cell string) bool {
-	_, hasPointSyntax := protocol.ParseCellNumber(cell)
-	return !hasPointSyntax && cells.IsNumber(cell)
+func isMalformedNumber(cell string) bool {
+	_, isNumber := protocol.ParseCellNumber(cell)
+	return !isNumber && !cells.IsUnknown(cell)
+}
+
+// ClearMissingCells returns a copy of cellsByColumn in which the cells that declarations make missing or implausible are empty.
+func ClearMissingCells(cellsByColumn map[string][]string, declarations []cells.Column) (_ map[string][]string, err error) {
+	cleared := maps.Clone(cellsByColumn)
+	for _, declaration := range declarations {
+		if column, found := cleared[declaration.Name]; found && err == nil {
+			cleared[declaration.Name], err = declaration.ClearMissingCells(column)
+		}
+	}
+	return cleared, err
 }
 
 func (c Column) addCell(sums []float64, cell string, limit RecordLimit) {

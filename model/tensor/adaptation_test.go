@@ -18,7 +18,7 @@ func TestUpdatesOfZerosDoNotMoveTheAdaptedClipNorm(t *testing.T) {
 		config := &fedfencev1.RoundConfig{ClipNorm: 10, ReportsClipping: true, TargetClippedShare: target}
 		for range 500 {
 			format, updates := NewUpdateFormat(config, 1, 1e10), make([]WeightedUpdate, trainedCount+zeroCount)
-			var shift int64
+			var sums IndicatorSums
 			for i := range updates {
 				payload := make([]byte, format.GetPayloadSize())
 				if i < trainedCount {
@@ -26,11 +26,11 @@ func TestUpdatesOfZerosDoNotMoveTheAdaptedClipNorm(t *testing.T) {
 					require.NoError(t, err)
 				}
 				updates[i] = WeightedUpdate{Parts: [][]byte{payload}, Weight: 1}
-				shift += int64(format.ComputeIndicatorShift(updates[i].Parts))
+				format.AddIndicator(&sums, format.ReadIndicator(updates[i].Parts))
 			}
 			sum := format.NewSum()
 			format.AddBatch(sum, updates)
-			config.ClipNorm = AdaptClipNorm(config, format.EstimateClippedShare(sum, shift, trainedCount+zeroCount))
+			config.ClipNorm = AdaptClipNorm(config, format.EstimateClippedShare(sum, sums.Shift, trainedCount+zeroCount))
 			for _, update := range updates {
 				format.AddParts(sum, update.Parts, 0, -1)
 			}

@@ -35,17 +35,25 @@ func (f UpdateFormat) addInOnePass(sum Sum, updates []WeightedUpdate) {
 		}
 		for i, update := range updates {
 			for readers[i].index < start+len(window) {
-				if index, values := readers[i].readValues(buffer); usesTotals {
-					addToTotals(buffer.totals[index-start:][:len(values)/quantizedSize], values)
+				if usesTotals {
+					readers[i].addNextValuesToTotals(buffer)
 				} else {
+					index, values := readers[i].readValues(buffer)
 					f.addValues(sum, index, values, update.ScaleExponent, update.Weight)
 				}
 			}
 		}
 		if usesTotals {
-			for i, total := range buffer.totals[:len(window)] {
-				window[i] += int64(total)
-			}
+			addTotals(window, buffer.totals[:len(window)])
 		}
+	}
+}
+
+func (r *payloadReader) addNextValuesToTotals(buffer *windowBuffer) {
+	if index, blocks := r.readBlocks(); len(blocks) > 0 {
+		addBlocksToTotals(buffer.totals[index%windowLength:], blocks)
+	} else {
+		_, values := r.readValues(buffer)
+		addToTotals(buffer.totals[index%windowLength:][:len(values)/quantizedSize], values)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
-// journal/clipping.md derives these values.
+// journal/decisions/clipping.md derives these values.
 const (
 	// indicatorNormShare is the magnitude of the clipping indicator, in clip norms. It is positive in a clipped update.
 	indicatorNormShare = 0.25
@@ -23,6 +23,11 @@ const (
 
 // EncodeUpdateWithIndicator is EncodeUpdate for a private round whose format has a clipping indicator.
 func (m *Model) EncodeUpdateWithIndicator(delta []float32, clipNorm float64) ([]byte, error) {
+	return Rounder{}.EncodeUpdateWithIndicator(m, delta, clipNorm)
+}
+
+// EncodeUpdateWithIndicator is the method of m with r's random numbers.
+func (r Rounder) EncodeUpdateWithIndicator(m *Model, delta []float32, clipNorm float64) ([]byte, error) {
 	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, err
 	}
@@ -31,7 +36,7 @@ func (m *Model) EncodeUpdateWithIndicator(delta []float32, clipNorm float64) ([]
 	if isClipped := m.clipPrivateUpdate(values, delta, clipNorm*math.Sqrt(1-indicatorNormShare*indicatorNormShare)); isClipped {
 		indicator = -indicator
 	}
-	payload, _, err := quantizeValues(append(values, float32(indicator)), clipNorm, 0)
+	payload, _, err := r.quantizeValues(append(values, float32(indicator)), clipNorm, 0)
 	return payload, err
 }
 
@@ -58,27 +63,61 @@ func (f UpdateFormat) centerIndicator(indicator int64) int64 {
 	return int64(math.Round(float64(indicator) * factor / max(factor, 1-factor)))
 }
 
-// ComputeIndicatorShift returns what centerIndicator adds to the indicator of a payload. A Sum
-// does not include it, so that sums mean the same to aggregators of every release.
-func (f UpdateFormat) ComputeIndicatorShift(parts [][]byte) int16 {
-	if f.GetNeutralClippedShare() == 0.5 {
+// ReadIndicator returns the clipping indicator of a payload. It is 0 in an update of zeros, and in a format without one.
+func (f UpdateFormat) ReadIndicator(parts [][]byte) (indicator int16) {
+	if !f.HasClippingIndicator {
 		return 0
 	}
-	var indicator int64
-	for _, values := range f.iterateValues(parts) {
-		indicator = readQuantized(values, len(values)/quantizedSize-1)
-	}
-	return int16(f.centerIndicator(indicator) - indicator)
+	reader := f.newPayloadReader(parts)
+	reader.skipToLastParameter()
+	buffer := windowBuffers.Get().(*windowBuffer)
+	defer windowBuffers.Put(buffer)
+	_, values := reader.readValues(buffer)
+	return int16(readQuantized(values, len(values)/quantizedSize-1))
 }
 
-// EstimateClippedShare reads the noisy sum of the indicators. indicatorShift is the sum of their ComputeIndicatorShift.
+// IndicatorSums are the totals of the clipping indicators that a Sum lacks, so that sums mean the same to aggregators of every release.
+type IndicatorSums struct {
+	// Shift is what centerIndicator adds.
+	Shift, Magnitude int64
+}
+
+// AddIndicator adds a result of ReadIndicator to sums.
+func (f UpdateFormat) AddIndicator(sums *IndicatorSums, indicator int16) {
+	value := int64(indicator)
+	sums.Shift, sums.Magnitude = sums.Shift+f.centerIndicator(value)-value, sums.Magnitude+max(value, -value)
+}
+
+// UsefulShare estimates the share of updates that are not zeros. Noise can put Value outside 0 to 1.
+type UsefulShare struct{ Value, Margin float64 }
+
+// EstimateShares is EstimateClippedShare that also estimates the share of updates that are not zeros. It replaces each
+// indicator x by the two coordinates 0.7x and 0.7|x|, which shortens the update, so the round's charge pays for both.
+// noise is that of sum, and one more value. Each coordinate is an integer before its noise is added.
+func (f UpdateFormat) EstimateShares(
+	sum Sum, noise []int64, indicators IndicatorSums, contributorCount uint64,
+) (*fedfencev1.ClippedShare, UsefulShare) {
+	const tenths, factor = 7, 0.7
+	index := f.ParameterCount - 1
+	signed, magnitude := (sum[index]-noise[index]+indicators.Shift)*tenths/10+noise[index], indicators.Magnitude*tenths/10+noise[index+1]
+	span := factor * indicatorNormShare * MaxQuantized * float64(contributorCount)
+	return f.convertIndicatorSum(signed, span), UsefulShare{Value: float64(magnitude) / span, Margin: f.computeNoiseMargin() / span}
+}
+
+func (f UpdateFormat) computeNoiseMargin() float64 {
+	return privacy.MarginDeviations * float64(privacy.ComputeSigma(f.Charge))
+}
+
+// EstimateClippedShare reads the noisy sum of the indicators. indicatorShift is IndicatorSums.Shift.
 func (f UpdateFormat) EstimateClippedShare(sum Sum, indicatorShift int64, contributorCount uint64) *fedfencev1.ClippedShare {
+	return f.convertIndicatorSum(sum[f.ParameterCount-1]+indicatorShift, indicatorNormShare*MaxQuantized*float64(contributorCount))
+}
+
+// convertIndicatorSum takes the noisy sum of the centered indicators, and the largest sum of their magnitudes.
+func (f UpdateFormat) convertIndicatorSum(total int64, maxMagnitude float64) *fedfencev1.ClippedShare {
 	neutral := f.GetNeutralClippedShare()
-	span := indicatorNormShare * MaxQuantized * float64(contributorCount) / max(neutral, 1-neutral)
-	return &fedfencev1.ClippedShare{
-		Value:  max(0, min(neutral+float64(sum[f.ParameterCount-1]+indicatorShift)/span, 1)),
-		Margin: privacy.MarginDeviations * float64(privacy.ComputeSigma(f.Charge)) / span,
-	}
+	span := maxMagnitude / max(neutral, 1-neutral)
+	return &fedfencev1.ClippedShare{Value: max(0, min(neutral+float64(total)/span, 1)), Margin: f.computeNoiseMargin() / span}
 }
 
 // AdaptClipNorm returns the clip norm of the next round, or 0 if it stays. It is the geometric

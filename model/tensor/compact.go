@@ -70,12 +70,17 @@ func (f UpdateFormat) GetCompactPayloadSize() int {
 // CheckNorm. A block whose values fit its factors is exact, and any other is rounded without bias. The rounding
 // variance counts toward the norm, so an update at the bound is first scaled down, typically by 0.02%.
 func (f UpdateFormat) CompactPayload(plain []byte, scaleExponent uint8) []byte {
+	return Rounder{}.CompactPayload(f, plain, scaleExponent)
+}
+
+// CompactPayload is the method of f with r's random numbers.
+func (r Rounder) CompactPayload(f UpdateFormat, plain []byte, scaleExponent uint8) []byte {
 	if !f.AllowsCompact() {
 		return plain
 	}
 	values, digits := plain[:quantizedSize*f.ParameterCount], plain[quantizedSize*f.ParameterCount:]
 	f.StatisticCount = 0
-	compact, random := make([]byte, f.GetCompactPayloadSize()), newRoundingSource()
+	compact, random := make([]byte, f.GetCompactPayloadSize()), r.getSource()
 	fitNormBound(1, scaleExponent, func(scale float64) uint64 {
 		rest := compact
 		for block := range slices.Chunk(values, quantizedSize*factorByteCount) {

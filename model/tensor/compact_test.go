@@ -45,6 +45,9 @@ func requireDecoding(t *testing.T, charge uint64, blockLength int, readFactor fu
 		parts := slices.Collect(slices.Chunk(payload, blockCount*CompactBlockSize))
 		batch = append(batch, WeightedUpdate{Parts: parts, Weight: 1})
 		require.Equal(t, squaredNorm, format.computeSquaredNorm(parts))
+		withIndicator := format
+		withIndicator.HasClippingIndicator = true
+		require.EqualValues(t, expected[format.ParameterCount-1], withIndicator.ReadIndicator(parts))
 	}
 	sum := format.NewSum()
 	format.AddBatch(sum, batch)
@@ -58,6 +61,20 @@ func requireDecoding(t *testing.T, charge uint64, blockLength int, readFactor fu
 	expandBlocksPortable(portable, payload[:260], factorBits)
 	expandBlocks(vector, payload[:260], factorBits)
 	require.Equal(t, portable, vector)
+}
+
+func TestBlockKernelsEqualPortableCode(t *testing.T) {
+	random := make([]byte, 32*CompactBlockSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	// With a step of 256 and factors of -128, each value is -32768, and a pair of squares is 2^31.
+	extreme := slices.Repeat(append([]byte{0, 1}, slices.Repeat([]byte{0x80}, factorByteCount)...), 32)
+	for _, blocks := range [][]byte{nil, random[:CompactBlockSize], random, extreme} {
+		require.Equal(t, sumBlockSquaresPortable(blocks), sumBlockSquares(blocks))
+		expected, actual := slices.Repeat([]int32{-5}, windowLength+1), slices.Repeat([]int32{-5}, windowLength+1)
+		addBlocksToTotalsPortable(expected, blocks)
+		addBlocksToTotals(actual, blocks)
+		require.Equal(t, expected, actual)
+	}
 }
 
 func TestCompactPayloadKeepsTheNormBoundWithoutShrinking(t *testing.T) {
@@ -75,7 +92,7 @@ func requireUnbiasedRounding(t *testing.T, format UpdateFormat, norm float64) {
 	for i := range delta {
 		delta[i] = float32(random.NormFloat64() * math.Exp(random.NormFloat64()))
 	}
-	plain, _, err := quantizeValues(delta, computeNorm(delta)/norm, 0)
+	plain, _, err := Rounder{}.quantizeValues(delta, computeNorm(delta)/norm, 0)
 	require.NoError(t, err)
 	const sampleCount = 64
 	sum := format.NewSum()

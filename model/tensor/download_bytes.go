@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/nlpodyssey/safetensors"
 )
@@ -55,11 +56,18 @@ func (t *storedTensor) roundToBytes(maxError float64) rounding {
 	return r
 }
 
+// compressors saves an allocation of 700 kB for each tensor.
+var compressors = sync.Pool{New: func() any {
+	writer, _ := zlib.NewWriterLevel(nil, zlib.HuffmanOnly) // The level is valid.
+	return writer
+}}
+
 func compressBytes(data []byte) []byte {
 	var compressed bytes.Buffer
-	// The level is valid, and a bytes.Buffer has no errors.
-	writer, _ := zlib.NewWriterLevel(&compressed, zlib.HuffmanOnly)
-	_, _ = writer.Write(data)
+	writer := compressors.Get().(*zlib.Writer)
+	defer compressors.Put(writer)
+	writer.Reset(&compressed)
+	_, _ = writer.Write(data) // A bytes.Buffer has no errors.
 	_ = writer.Close()
 	return compressed.Bytes()
 }

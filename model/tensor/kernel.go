@@ -38,3 +38,28 @@ func expandBlocksPortable(values, blocks []byte, factorBits int) {
 		}
 	}
 }
+
+func addTotalsPortable(sum []int64, totals []int32) {
+	for i, total := range totals {
+		sum[i] += int64(total)
+	}
+}
+
+// The block kernels take whole blocks of 8-bit factors.
+
+func addBlocksToTotalsPortable(totals []int32, blocks []byte) {
+	var values [quantizedSize * factorByteCount]byte
+	for ; len(blocks) > 0; totals, blocks = totals[factorByteCount:], blocks[CompactBlockSize:] {
+		expandBlocksPortable(values[:], blocks[:CompactBlockSize], 8)
+		addToTotalsPortable(totals[:factorByteCount], values[:])
+	}
+}
+
+func sumBlockSquaresPortable(blocks []byte) (total uint64) {
+	var values [quantizedSize * factorByteCount]byte
+	for ; len(blocks) > 0; blocks = blocks[CompactBlockSize:] {
+		expandBlocksPortable(values[:], blocks[:CompactBlockSize], 8)
+		total += sumSquaresPortable(values[:])
+	}
+	return total
+}

@@ -37,6 +37,21 @@ func expandBlocksAVX2(values, blocks []byte)
 //go:noescape
 func expandNibbleBlocksAVX2(values, blocks []byte)
 
+// addTotalsAVX2 requires that len(totals) is a positive multiple of blockValueCount.
+//
+//go:noescape
+func addTotalsAVX2(sum []int64, totals []int32)
+
+// addBlocksToTotalsAVX2 requires a positive number of whole blocks.
+//
+//go:noescape
+func addBlocksToTotalsAVX2(totals []int32, blocks []byte)
+
+// sumBlockSquaresAVX2 requires a positive number of whole blocks.
+//
+//go:noescape
+func sumBlockSquaresAVX2(blocks []byte) uint64
+
 func computeCallValueCount(valueCount int) int {
 	return min(valueCount&^(blockValueCount-1), maxCallValueCount)
 }
@@ -78,4 +93,27 @@ func expandBlocks(values, blocks []byte, factorBits int) {
 	default:
 		expandNibbleBlocksAVX2(values, blocks)
 	}
+}
+
+func addTotals(sum []int64, totals []int32) {
+	if count := computeCallValueCount(len(totals)); cpu.X86.HasAVX2 && count > 0 {
+		addTotalsAVX2(sum[:count], totals[:count])
+		sum, totals = sum[count:], totals[count:]
+	}
+	addTotalsPortable(sum, totals)
+}
+
+func addBlocksToTotals(totals []int32, blocks []byte) {
+	if blockCount := len(blocks) / CompactBlockSize; cpu.X86.HasAVX2 && blockCount > 0 {
+		addBlocksToTotalsAVX2(totals[:factorByteCount*blockCount], blocks[:CompactBlockSize*blockCount])
+	} else {
+		addBlocksToTotalsPortable(totals, blocks)
+	}
+}
+
+func sumBlockSquares(blocks []byte) uint64 {
+	if blockCount := len(blocks) / CompactBlockSize; cpu.X86.HasAVX2 && blockCount > 0 {
+		return sumBlockSquaresAVX2(blocks[:CompactBlockSize*blockCount])
+	}
+	return sumBlockSquaresPortable(blocks)
 }

@@ -11,3 +11,9 @@ func expandBlocks(values, blocks []byte, factorBits int) {
 }
 
 func addToTotals(totals []int32, payload []byte) { addToTotalsPortable(totals, payload) }
+
+func addTotals(sum []int64, totals []int32) { addTotalsPortable(sum, totals) }
+
+func addBlocksToTotals(totals []int32, blocks []byte) { addBlocksToTotalsPortable(totals, blocks) }
+
+func sumBlockSquares(blocks []byte) uint64 { return sumBlockSquaresPortable(blocks) }

@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -121,7 +122,8 @@ func (f modelFile) endsPositionalNormalization(index int) bool {
 func (f *modelFile) completeKinds() error {
 	declared, err := f.parseKinds()
 	kinds := f.inferKinds()
-	if maps.Copy(kinds, declared); err != nil || len(kinds) == 0 {
+	maps.Copy(kinds, declared)
+	if err := cmp.Or(err, f.addTiedKinds(kinds)); err != nil || len(kinds) == 0 {
 		return err
 	}
 	encoded, err := json.Marshal(kinds)

@@ -16,7 +16,7 @@ const (
 	FedAdamName = "fedadam"
 )
 
-// NewFedAdam returns the default hyperparameters, which journal/server-optimizer.md derives.
+// NewFedAdam returns the default hyperparameters, which journal/decisions/server-optimizer.md derives.
 // Momentum is off: it trained no better there, and it keeps moving later
 // versions along a published update after its patient has revoked.
 func NewFedAdam() *fedfencev1.FedAdam {
@@ -43,6 +43,8 @@ func ValidateFedAdam(adam *fedfencev1.FedAdam) error {
 		return fmt.Errorf("fedadam learning_rate is %g, expected a positive value within the range of float32", adam.LearningRate)
 	case !(adam.Beta1 >= 0 && adam.Beta1 < 1):
 		return fmt.Errorf("fedadam beta1 is %g, expected at least 0 and less than 1", adam.Beta1)
+	case adam.DampsReversals && adam.Beta1 != 0:
+		return fmt.Errorf("fedadam beta1 is %g, expected 0 with damps_reversals", adam.Beta1)
 	case !(adam.Beta2 >= 0 && adam.Beta2 < 1):
 		return fmt.Errorf("fedadam beta2 is %g, expected at least 0 and less than 1", adam.Beta2)
 	case !(adam.Tau > 0 && adam.Tau <= math.MaxFloat32):
@@ -66,6 +68,12 @@ func DecayFedAdam(adam *fedfencev1.FedAdam, parentVersion uint64) *fedfencev1.Fe
 // applyAdam updates the moments of one parameter, and returns the parameter's change. It follows Reddi et
 // al., "Adaptive Federated Optimization", without bias correction. The moments saturate at limit.
 func applyAdam(adam *fedfencev1.FedAdam, first, second *float32, mean, limit float64) float64 {
+	if adam.DampsReversals {
+		// Only an oscillation shortens the steps, so the shrinking gradients of a rare outcome keep theirs.
+		*second = float32(saturateValue(float64(adam.Beta2*float64(*second))+max(0, float64(-mean*float64(*first))), limit))
+		*first = float32(saturateValue(mean, limit))
+		return float64(adam.LearningRate*float64(*first)) / max(math.Abs(float64(*first)), math.Sqrt(float64(*second))+adam.Tau)
+	}
 	*first = float32(saturateValue(float64(adam.Beta1*float64(*first))+float64((1-adam.Beta1)*mean), limit))
 	*second = float32(saturateValue(float64(adam.Beta2*float64(*second))+float64((1-adam.Beta2)*float64(mean*mean)), limit))
 	return float64(adam.LearningRate*float64(*first)) / (math.Sqrt(float64(*second)) + adam.Tau)

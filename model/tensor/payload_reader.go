@@ -32,12 +32,42 @@ func (f UpdateFormat) newPayloadReader(parts [][]byte) payloadReader {
 	return payloadReader{laterParts: parts, parameterCount: f.ParameterCount, valueBits: f.findValueBits(size)}
 }
 
-// readValues returns the index of the next value, and little-endian int16 values from there, which may alias
-// buffer. They are within one window, and are either all parameters or all digits.
-func (r *payloadReader) readValues(buffer *windowBuffer) (index int, values []byte) {
+// readBlocks is readValues for undecoded blocks of 8-bit factors without padding. It returns none if the next value is in no such block.
+func (r *payloadReader) readBlocks() (index int, blocks []byte) {
+	if r.valueBits != 8 || r.index >= r.parameterCount {
+		return r.index, nil
+	}
+	r.skipEmptyParts()
+	blockCount := min(len(r.part)/CompactBlockSize, min(windowLength-r.index%windowLength, r.parameterCount-r.index)/factorByteCount)
+	index, blocks = r.index, r.part[:CompactBlockSize*blockCount]
+	r.index, r.part = index+factorByteCount*blockCount, r.part[len(blocks):]
+	return index, blocks
+}
+
+// skipToLastParameter moves a new reader to the last parameter, or to the start of its block.
+func (r *payloadReader) skipToLastParameter() {
+	r.index = r.parameterCount - 1
+	offset := quantizedSize * r.index
+	if r.valueBits < 16 {
+		blockIndex := r.index / getBlockLength(r.valueBits)
+		r.index, offset = blockIndex*getBlockLength(r.valueBits), blockIndex*CompactBlockSize
+	}
+	for ; offset >= len(r.laterParts[0]); r.laterParts = r.laterParts[1:] {
+		offset -= len(r.laterParts[0])
+	}
+	r.part, r.laterParts = r.laterParts[0][offset:], r.laterParts[1:]
+}
+
+func (r *payloadReader) skipEmptyParts() {
 	for len(r.part) == 0 {
 		r.part, r.laterParts = r.laterParts[0], r.laterParts[1:]
 	}
+}
+
+// readValues returns the index of the next value, and little-endian int16 values from there, which may alias
+// buffer. They are within one window, and are either all parameters or all digits.
+func (r *payloadReader) readValues(buffer *windowBuffer) (index int, values []byte) {
+	r.skipEmptyParts()
 	index, maxCount := r.index, windowLength-r.index%windowLength
 	if index < r.parameterCount {
 		maxCount = min(maxCount, r.parameterCount-index)

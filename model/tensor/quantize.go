@@ -33,7 +33,7 @@ func computeNorm(values []float32) float64 {
 // quantizeValues clips values to the L2 norm clipNorm, and returns them as little-endian int16 at
 // the largest scale exponent at which they fit. It rounds up with a probability equal to
 // the fractional part, so the result has no bias.
-func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) (payload []byte, scaleExponent uint8, err error) {
+func (r Rounder) quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) (payload []byte, scaleExponent uint8, err error) {
 	norm := computeNorm(values)
 	if math.IsNaN(norm) || math.IsInf(norm, 0) {
 		return nil, 0, errors.New("update contains a NaN or an infinity")
@@ -51,7 +51,7 @@ func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) 
 	for scaleExponent < maxScaleExponent && 2*scale*float64(math.Float32frombits(maxBits)) <= MaxQuantized {
 		scale, scaleExponent = 2*scale, scaleExponent+1
 	}
-	random := newRoundingSource()
+	random := r.getSource()
 	fitNormBound(scale, scaleExponent, func(scale float64) uint64 {
 		for i, value := range values {
 			binary.LittleEndian.PutUint16(payload[quantizedSize*i:], uint16(roundRandomly(float64(value)*scale, MaxQuantized, random)))
@@ -61,7 +61,18 @@ func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) 
 	return payload, scaleExponent, nil
 }
 
-func newRoundingSource() *rand.PCG { return rand.NewPCG(rand.Uint64(), rand.Uint64()) }
+// Rounder encodes payloads. Its zero value rounds with a new random seed each time, as the functions of the same names do.
+type Rounder struct {
+	// Source, unless nil, makes the payloads reproducible. Two updates must not get the same numbers, or their errors add up.
+	Source *rand.PCG
+}
+
+func (r Rounder) getSource() *rand.PCG {
+	if r.Source != nil {
+		return r.Source
+	}
+	return rand.NewPCG(rand.Uint64(), rand.Uint64())
+}
 
 func roundRandomly(value float64, maxMagnitude int64, random *rand.PCG) int64 {
 	rounded := (int64(value*(1<<32)) + int64(random.Uint64()>>32)) >> 32

@@ -45,7 +45,7 @@ func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
 		delta := rapid.SliceOfN(value, 1, 200).Draw(t, "delta")
 		clipNorm := rapid.Float64Range(math.SmallestNonzeroFloat64, math.MaxFloat64).Draw(t, "clipNorm")
 		maxExponent := rapid.Uint8Range(0, 30).Draw(t, "maxExponent")
-		payload, exponent, err := quantizeValues(delta, clipNorm, maxExponent)
+		payload, exponent, err := Rounder{}.quantizeValues(delta, clipNorm, maxExponent)
 		require.NoError(t, err)
 		require.LessOrEqual(t, exponent, maxExponent)
 		require.True(t, checkNorm(payload, exponent))

@@ -51,12 +51,17 @@ func NewQueryFormat(valueCount int, charge uint64) UpdateFormat {
 
 // EncodeQueryValues returns the payload with which a device answers a query. Its scale exponent is 0.
 func EncodeQueryValues(values []float64, isPrivate bool) (payload []byte, err error) {
+	return Rounder{}.EncodeQueryValues(values, isPrivate)
+}
+
+// EncodeQueryValues is the function of that name with r's random numbers.
+func (r Rounder) EncodeQueryValues(values []float64, isPrivate bool) (payload []byte, err error) {
 	if isPrivate {
 		narrowed := make([]float32, len(values))
 		for i, value := range values {
 			narrowed[i] = float32(value)
 		}
-		payload, _, err = quantizeValues(narrowed, 1, 0)
+		payload, _, err = r.quantizeValues(narrowed, 1, 0)
 		return payload, err
 	}
 	for _, value := range values {

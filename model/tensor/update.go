@@ -14,6 +14,11 @@ const (
 	digitBase      = 1 << 15
 	firstDigitUnit = 1 << 30
 
+	// A delta is refused if its rounding can exceed both of these errors in a statistic. The
+	// absolute one is the value that batch normalization adds to a variance.
+	maxStatisticError, maxRelativeStatisticError = 1e-5, 1e-3
+	float32RelativeError                         = 0x1p-24
+
 	// statisticNormShare is the part of the clip norm that the statistics of a private update may have.
 	statisticNormShare = 0.5
 	// privateStatisticRate is the root mean square of their changes, in private units, at that norm.
@@ -42,6 +47,13 @@ func (m *Model) SubtractParameters(trained []float32) []float32 {
 // EncodeTrainedUpdate is EncodeUpdate for the delta of SubtractParameters. Unless trained is nil, it gives the
 // statistics' changes in float64, because a float32 difference loses a value that is far below its parent.
 func (m *Model) EncodeTrainedUpdate(trained, delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool) (payload []byte, scaleExponent uint8, err error) {
+	return Rounder{}.EncodeTrainedUpdate(m, trained, delta, clipNorm, maxScaleExponent, isPrivate)
+}
+
+// EncodeTrainedUpdate is the method of m with r's random numbers.
+func (r Rounder) EncodeTrainedUpdate(
+	m *Model, trained, delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool,
+) (payload []byte, scaleExponent uint8, err error) {
 	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, 0, err
 	}
@@ -55,7 +67,7 @@ func (m *Model) EncodeTrainedUpdate(trained, delta []float32, clipNorm float64, 
 			return nil, 0, err
 		}
 	}
-	if payload, scaleExponent, err = quantizeValues(clipped, clipNorm, maxScaleExponent); err != nil {
+	if payload, scaleExponent, err = r.quantizeValues(clipped, clipNorm, maxScaleExponent); err != nil {
 		return nil, 0, err
 	}
 	return append(payload, digits...), scaleExponent, nil
@@ -85,9 +97,11 @@ func (m *Model) encodeStatistics(trained, delta []float32) (digits []byte, err e
 			continue
 		}
 		for i := s.start; i < s.end; i++ {
-			change := float64(delta[i])
+			change, parent := float64(delta[i]), float64(float32(s.readValue(i-s.start)))
 			if trained != nil {
-				change = float64(trained[i]) - float64(float32(s.readValue(i-s.start)))
+				change = float64(trained[i]) - parent
+			} else if math.Abs(parent)*float32RelativeError > max(maxStatisticError, maxRelativeStatisticError*math.Abs(parent+change)) {
+				return nil, fmt.Errorf("tensor %q: a float32 delta cannot express the change of %g to about %g: return Update.Parameters instead", s.Name, parent, parent+change)
 			}
 			if digits, err = appendDigits(digits, change); err != nil {
 				return nil, fmt.Errorf("tensor %q: %w", s.Name, err)

@@ -66,8 +66,13 @@ func (f UpdateFormat) CheckNorm(payload []byte, scaleExponent uint8) bool {
 }
 
 func (f UpdateFormat) computeSquaredNorm(parts [][]byte) (squaredNorm uint64) {
-	for index, values := range f.iterateValues(parts) {
-		if index < f.ParameterCount {
+	buffer := windowBuffers.Get().(*windowBuffer)
+	defer windowBuffers.Put(buffer)
+	for reader := f.newPayloadReader(parts); reader.index < f.ParameterCount; {
+		if _, blocks := reader.readBlocks(); len(blocks) > 0 {
+			squaredNorm += sumBlockSquares(blocks)
+		} else {
+			_, values := reader.readValues(buffer)
 			squaredNorm += sumSquares(values)
 		}
 	}

@@ -53,6 +53,7 @@ func (m *Model) ApplyAggregate(sum Sum, totalWeight uint64, format UpdateFormat,
 			return nil, err
 		}
 	}
+	m.copyTiedTensors(w.file)
 	return appendFloat32s(w.file, w.state...), nil
 }
 

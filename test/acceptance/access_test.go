@@ -16,6 +16,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -24,7 +25,7 @@ import (
 )
 
 var (
-	allRoles = []pki.Role{noRole, pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleAuditor, pki.RoleReviewer}
+	allRoles = []pki.Role{noRole, pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleAuditor, pki.RoleReviewer, pki.RoleWitness}
 	readers  = []pki.Role{pki.RoleResearcher, pki.RoleAuditor, pki.RoleOperator, pki.RoleReviewer}
 	// allowedRoles is by method name, or else by service name.
 	allowedRoles = map[protoreflect.Name][]pki.Role{
@@ -34,11 +35,12 @@ var (
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
 		"RoundService": {pki.RoleAggregator}, "AggregatorService": {pki.RoleAggregator}, "ModelTransferService": {pki.RoleLedger},
 		"EnrollmentService": {pki.RoleRegistrar}, "RedeemEnrollmentCode": allRoles, "DeviceService": allRoles,
-		"SecurityService": {pki.RoleOperator}, "ReportBackup": {pki.RoleAuditor},
+		"SecurityService": {pki.RoleOperator}, "ReportBackup": {pki.RoleAuditor}, "GetArchiveKey": {pki.RoleAuditor}, "ReportReplay": {pki.RoleOperator},
 		"ListAccesses": {pki.RoleAuditor, pki.RoleOperator}, "ListMemberNames": {pki.RoleAuditor, pki.RoleOperator},
-		"HistoryService": {pki.RoleOperator}, "ListMissingHistory": {pki.RoleLedger},
+		"HistoryService": {pki.RoleOperator}, "RecoveryService": {pki.RoleOperator}, "ListMissingHistory": {pki.RoleLedger},
 		"CheckHistory": {pki.RoleOperator, pki.RoleLedger}, "RepairHistory": {pki.RoleOperator, pki.RoleLedger},
 		"ProgressService": readers, "GetProgress": {pki.RoleLedger, pki.RoleAggregator}, "ReceiptService": allRoles, "GetVersionReceipt": readers,
+		"WitnessService": {pki.RoleWitness}, "GetWitnessStatus": {pki.RoleOperator},
 	}
 )
 
@@ -56,6 +58,7 @@ func listMethods() (methods []protoreflect.MethodDescriptor) {
 }
 
 func TestEveryCallRefusesMissingAndWrongRoles(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	settings, err := node.LoadSettings(provision.GetNodePath(e.Directory, "aggregator-0"))
 	require.NoError(t, err)
@@ -89,6 +92,7 @@ func TestEveryCallRefusesMissingAndWrongRoles(t *testing.T) {
 }
 
 func TestResearcherCannotUseAnotherResearchersStudy(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	other := e.newNamedClient(pki.Identity{Role: pki.RoleResearcher, Name: "other"})
 	_, modelErr := other.GetModel(e.Context, e.study.GetId(), 0)
@@ -100,6 +104,7 @@ func TestResearcherCannotUseAnotherResearchersStudy(t *testing.T) {
 }
 
 func TestNoCallerLearnsOfAnotherPatient(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	member, outsider := e.addMember(protocol.Ed25519), e.enrollPatient(protocol.Ed25519)
 	researcher := fedfencev1connect.NewPatientServiceClient(e.newHTTPClient(pki.RoleResearcher), "https://"+e.Description.Ledgers[0].Address)
@@ -123,6 +128,7 @@ func TestNoCallerLearnsOfAnotherPatient(t *testing.T) {
 }
 
 func TestBadWriteIsRejectedAndChangesNothing(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	service := fedfencev1connect.NewPatientServiceClient(e.newHTTPClient(noRole), "https://"+e.Description.Ledgers[0].Address)
 	for _, algorithm := range []protocol.Algorithm{protocol.Ed25519, protocol.P256} {
@@ -164,6 +170,7 @@ func TestBadWriteIsRejectedAndChangesNothing(t *testing.T) {
 }
 
 func TestUncommittedModelIsNotReadable(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.resumeStudy()
 	url, candidate := "https://"+e.Description.Ledgers[0].Address, []byte("candidate")

@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -62,6 +63,7 @@ func (e *exchange) countSelected(patients []*patient) (count int) {
 }
 
 func TestRestartOfAllAggregatorsDoesNotEnlargeTheCohort(t *testing.T) {
+	testprogram.SkipUnlessLong(t)
 	for name, test := range map[string]struct {
 		earlierCount, minCount int
 		wipesDisks             bool

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
@@ -31,6 +32,7 @@ func runForReport(t *testing.T, arguments ...string) (output string, report map[
 }
 
 func TestBenchSurvivesEveryFaultActionAndIsCheckedAgainOffline(t *testing.T) {
+	testprogram.SkipUnlessLong(t)
 	history := filepath.Join(t.TempDir(), "run.history")
 	output, report := runForReport(t, "bench", "testdata/faults.json", "--history", history, "--server-cores", "2")
 	require.Positive(t, report["excluded_update_count"], output)

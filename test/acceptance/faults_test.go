@@ -18,6 +18,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -36,6 +37,7 @@ func (e *exchange) findModelFile(replica string, hash []byte) (found string) {
 }
 
 func TestDamagedModelFileIsRepaired(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	p := e.addMember(protocol.Ed25519)
 	e.resumeStudy()
@@ -96,6 +98,7 @@ func TestDrainOfAllAggregatorsServesTheOpenRound(t *testing.T) {
 }
 
 func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {
+	testprogram.RunInParallel(t)
 	const year = 365 * 24 * time.Hour
 	offsets := []time.Duration{-year, -time.Second, time.Second, year}
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: len(offsets)})

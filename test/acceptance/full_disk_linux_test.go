@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -76,6 +77,7 @@ func (e *exchange) countLogLines(name, text string) int {
 }
 
 func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startOnSmallDisks(t, localcluster.Options{AggregatorCount: 1})
 	p, s, replicas := e.addMember(protocol.Ed25519), e.startStorm(), e.ListNodes(pki.RoleLedger)
 	// The first round opens only once the disks are full.
@@ -111,6 +113,7 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 }
 
 func TestLeaderWithoutAnyDiskSpaceExitsAndLosesNothing(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startOnSmallDisks(t, localcluster.Options{AggregatorCount: 1, RestartOnExit: true})
 	s := e.startStorm()
 	leader, _ := e.findRoles()

@@ -11,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/web/portal"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestGatewaysServePatientsAndNeverAnswerFromStaleState(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1, GatewayCount: 2, Proxies: true})
 	outdated, lastServer := *e.Description, ""
 	outdated.Gateways = nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	early, late := e.addMember(protocol.Ed25519), e.addMember(protocol.Ed25519)
 	e.resumeStudy()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,6 +31,7 @@ func newClientHello(t *testing.T) []byte {
 }
 
 func TestServersAcceptTheKeyShareThatAClientSends(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	roots, err := e.Description.NewCertPool()
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"os/exec"
@@ -12,10 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/base/tlspsk"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -26,11 +29,13 @@ type killPoint struct {
 	transferNumber int64
 	// With a delay of 0, the transfer is dropped. Otherwise the process runs that much longer, which reaches its file writes.
 	delay time.Duration
+	// isReached, if not nil, kills the process at an earlier transfer, which is dropped.
+	isReached func(*proxiedProcess) bool
 }
 
 // getKillPoint enumerates three points for each transfer.
 func getKillPoint(index int) killPoint {
-	return killPoint{int64(1 + index/3), []time.Duration{0, time.Millisecond, 5 * time.Millisecond}[index%3]}
+	return killPoint{transferNumber: int64(1 + index/3), delay: []time.Duration{0, time.Millisecond, 5 * time.Millisecond}[index%3]}
 }
 
 // proxiedProcess is a command whose connections pass through a killingProxy.
@@ -39,6 +44,8 @@ type proxiedProcess struct {
 	command                                            *exec.Cmd
 	output                                             bytes.Buffer
 	transferCount, fullHandshakeCount, resumptionCount atomic.Int64
+	// firstTicket is the identity in the first psk_ke ClientHello.
+	firstTicket atomic.Pointer[string]
 }
 
 // killingProxy forwards the connections of one process at a time to a cluster of one ledger and one aggregator.
@@ -89,12 +96,17 @@ func (p *proxiedProcess) forwardBytes(source, destination net.Conn, isServerHell
 			p.resumptionCount.Add(1)
 		case isServerHello:
 			p.fullHandshakeCount.Add(1)
+		case tlspsk.OffersTicket(buffer[:count]):
+			// The ticket's age and one binder end the record.
+			end := 5 + int(binary.BigEndian.Uint16(buffer[3:])) - 4 - 35
+			p.firstTicket.CompareAndSwap(nil, new(string(buffer[end-tlspsk.IdentitySize:end])))
 		}
-		if p.transferCount.Add(1) == p.transferNumber {
-			if p.delay == 0 {
-				_ = p.command.Process.Kill()
-				return
-			}
+		isAtPoint := p.transferCount.Add(1) == p.transferNumber
+		if isAtPoint && p.delay == 0 || p.isReached != nil && p.isReached(p) {
+			_ = p.command.Process.Kill()
+			return
+		}
+		if isAtPoint {
 			time.AfterFunc(p.delay, func() { _ = p.command.Process.Kill() })
 		}
 		_, _ = destination.Write(buffer[:count])
@@ -114,10 +126,9 @@ func (k *killingProxy) runCommand(point killPoint, arguments ...string) *proxied
 	return process
 }
 
-func TestKilledDeviceKeepsItsBudgetTicketAndRevocation(t *testing.T) {
-	t.Parallel()
-	const contributionLimit = 3
-	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+// startProxiedDevice links a device to a private study, and returns the path of its state.
+func startProxiedDevice(t *testing.T, contributionLimit int) (e *exchange, p *patient, path string, proxy *killingProxy) {
+	e = startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	clustertest.RequireOutput(t, e.Directory, "study", "create", writeTextFile(t, fmt.Sprintf(`
 name: beats
 title: Beats
@@ -130,15 +141,51 @@ model: {architecture: logistic, preset: ecg_beats}`, contributionLimit)))
 	var err error
 	e.study, err = e.Public.FindStudy(e.Context, "beats")
 	require.NoError(t, err)
+	p, path = e.linkDevice()
+	return e, p, path, startKillingProxy(t, *e.Description)
+}
+
+func TestKilledDeviceNeverSendsATicketTwice(t *testing.T) {
+	t.Parallel()
+	e, _, path, proxy := startProxiedDevice(t, 100)
+	session := []string{"device", "run", path, "--synthetic", "--window", "3s"}
+	var sentTicket string
+	// The first session stores a ticket, and the second is killed when it has sent that, before the aggregator has it.
+	e.WaitUntil("a process begins with the ticket of the previous one", func() bool {
+		proxy.runCommand(killPoint{}, session...)
+		killed := proxy.runCommand(killPoint{isReached: func(p *proxiedProcess) bool { return p.firstTicket.Load() != nil }}, session...)
+		if ticket := killed.firstTicket.Load(); ticket != nil && killed.fullHandshakeCount.Load()+killed.resumptionCount.Load() == 0 {
+			sentTicket = *ticket
+		}
+		return sentTicket != ""
+	})
+	e.WaitUntil("a later process sends a ticket", func() bool {
+		ticket := proxy.runCommand(killPoint{}, session...).firstTicket.Load()
+		require.True(t, ticket == nil || *ticket != sentTicket)
+		return ticket != nil
+	})
+}
+
+func TestKilledDeviceKeepsItsBudgetTicketAndRevocation(t *testing.T) {
+	t.Parallel()
+	const contributionLimit = 3
+	e, p, path, proxy := startProxiedDevice(t, contributionLimit)
 	terms, err := client.ParseStudyTerms(e.study)
 	require.NoError(t, err)
-	p, path := e.linkDevice()
-	proxy, session := startKillingProxy(t, *e.Description), []string{"device", "run", path, "--synthetic", "--window", "20s"}
+	session := []string{"device", "run", path, "--synthetic", "--window", "20s"}
 
 	var pointIndex, resumptionCount int
 	var spending client.Spending
 	e.WaitUntil("the device has spent its budget", func() bool {
-		process := proxy.runCommand(getKillPoint(pointIndex), session...)
+		point := getKillPoint(pointIndex)
+		if spending.Spent == 0 {
+			// The first charge ends its session, which could otherwise spend the whole budget before a late point.
+			point.isReached = func(*proxiedProcess) (isCharged bool) {
+				assert.NoError(t, client.NewSpendingStore(path, p.id)(e.study.GetName(), func(stored *client.Spending) { isCharged = stored.Spent > 0 }))
+				return isCharged
+			}
+		}
+		process := proxy.runCommand(point, session...)
 		// The device stores its first ticket before it charges the budget.
 		require.False(t, spending.Spent > 0 && process.fullHandshakeCount.Load() > 0, "full handshake after kill point %d", pointIndex-1)
 		pointIndex, resumptionCount = pointIndex+1, resumptionCount+int(process.resumptionCount.Load())

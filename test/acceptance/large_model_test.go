@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
@@ -29,6 +30,7 @@ func (e *exchange) newParticipant(update client.Update) *client.Participant[stru
 
 // The model is large enough that replicas stage it as a derivation.
 func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
+	testprogram.RunInParallel(t)
 	t.Run("8 bits", func(t *testing.T) { requireSmallUpdate(t, nil, 1.0/125) })
 	t.Run("exact", func(t *testing.T) {
 		requireSmallUpdate(t, map[string]string{tensor.TransferMetadataKey: "exact"}, 1e-4)

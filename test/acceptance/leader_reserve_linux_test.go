@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestRoundsOpenAfterAnAbortWhileOnlyTheLeaderIsAtItsReserve(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startOnSmallDisks(t, localcluster.Options{AggregatorCount: 1})
 	e.addMember(protocol.Ed25519)
 	e.resumeStudy()

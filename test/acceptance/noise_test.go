@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestEachPrivateVersionHasNewNoiseOfTheSignedScale(t *testing.T) {
+	testprogram.RunInParallel(t)
 	// With a clip norm of 1, sigma^2 = 1 / (2 * 0.125).
 	const parameterCount, charge, expectedDeviation = 20_000, 125_000_000, 2.0
 	e := startExchange(t, localcluster.Options{})

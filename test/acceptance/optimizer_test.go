@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -17,8 +18,9 @@ import (
 
 // TestFedAdamSurvivesCoordinatorFailover kills the coordinator in every round,
 // after one of two contributors has revoked. It computes the expected values by
-// the formulas of docs/training.md.
+// the formulas of docs/reference/training.md.
 func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 2})
 	initial, err := e.Researcher.GetModel(e.Context, e.study.GetId(), 0)
 	require.NoError(t, err)

@@ -153,6 +153,8 @@ func TestLinkedDeviceEndsOnlyMandatesThatNameIt(t *testing.T) {
 
 	const badSignature = fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE
 	mandates := p.getAudit().GetMandates()
+	validity, err := patient.FetchValidity(p.Context)
+	require.NoError(t, err)
 	require.Equal(t,
 		[]fedfencev1.RejectionReason{badSignature, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND, badSignature, badSignature, badSignature},
 		p.sendWithKey(device.DeviceKey,
@@ -160,6 +162,14 @@ func TestLinkedDeviceEndsOnlyMandatesThatNameIt(t *testing.T) {
 			&protocol.Revocation{Header: p.newHeader(), Study: 1, GrantPosition: mandates[1].GetGrantPosition()},
 			&protocol.Revocation{Header: p.newHeader(), Study: 2, GrantPosition: mandates[2].GetGrantPosition()},
 			&protocol.Revocation{Header: p.newHeader(), Study: protocol.AllStudies},
+			&protocol.KeyAuthorization{Header: p.newHeader(), Validity: validity, Key: device.DeviceKey.PublicKey()}))
+	// Format 1 of an authorization signs no key position, so its rejection is not final.
+	require.Equal(t,
+		[]fedfencev1.RejectionReason{badSignature, badSignature, badSignature, fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED},
+		p.sendWithKey(device.DeviceKey,
+			&protocol.NamedRevocation{Header: p.newHeader(), StudyName: exampleStudyName},
+			&protocol.DeviceRemoval{Header: p.newHeader(), Key: device.DeviceKey.PublicKey()},
+			&protocol.DeviceLink{Header: p.newHeader(), Validity: validity, Key: device.DeviceKey.PublicKey()},
 			&protocol.KeyAuthorization{Header: p.newHeader(), Key: device.DeviceKey.PublicKey()}))
 
 	// linked knows only the superseded mandate.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -49,6 +50,7 @@ func (e *exchange) waitForServerList(caller *client.Client, options ...client.Ca
 }
 
 func TestAllServersMoveAtOnce(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	member := e.addMember(protocol.Ed25519)
 	e.moveServers(slices.Concat(e.Description.Ledgers, e.Description.Aggregators)...)
@@ -58,6 +60,7 @@ func TestAllServersMoveAtOnce(t *testing.T) {
 }
 
 func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	member, original := e.addMember(protocol.Ed25519), e.Description
 	e.resumeStudy()
@@ -105,6 +108,7 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 }
 
 func TestDeviceLearnsServersFromItsCheckIn(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, GatewayCount: 1})
 	member, outdated := e.addMember(protocol.Ed25519), *e.Description
 	outdated.Gateways, outdated.Aggregators = nil, outdated.Aggregators[:1]

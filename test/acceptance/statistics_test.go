@@ -20,6 +20,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/cli/study"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -288,7 +289,7 @@ func TestPrivateStudyStandardizesBeforeItTrains(t *testing.T) {
 	directory := clustertest.StartCluster(t, localcluster.Options{}).Directory
 	runCommand := func(arguments ...string) string { return clustertest.RequireOutput(t, directory, arguments...) }
 	definition := strings.Replace(fmt.Sprintf(heartStudy, "{epsilon: 100}"), "paused: true", "compensation_budget: 10_000", 1)
-	require.Regexp(t, `(?s)pays 19 full rounds.*compensation_budget: 17675.*stops at version 34.* 50 patients .*auc ± 0\.\d`,
+	require.Regexp(t, `(?s)pays 19 full rounds. Training leaves 4 .*compensation_budget: 17675.*stops at version 15, which leaves budget for 20 rounds of queries.* 50 patients .*auc ± 0\.\d`,
 		runCommand("study", "create", writeTextFile(t, definition)))
 	table, rows := generateHeartTable()
 	runCommand("fleet", "--study=heart", "--subject=id", "--versions=2", "--data", writeTextFile(t, table))
@@ -303,6 +304,7 @@ func TestPrivateStudyStandardizesBeforeItTrains(t *testing.T) {
 
 // The model is large enough that replicas stage it as a derivation.
 func TestEvaluationOfALargeModelIsFencedAndPaid(t *testing.T) {
+	testprogram.RunInParallel(t)
 	const weightCount = 2_100_000
 	e := startExchange(t, localcluster.Options{})
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{weightCount}}}, make([]float32, weightCount), nil)
@@ -350,4 +352,22 @@ func (e *exchange) participateOnce(participant *client.Participant[struct{}]) bo
 	defer cancel()
 	outcome, _ := participant.Participate(ctx)
 	return outcome.Uploaded
+}
+
+// docs/reference/privacy.md states this risk of a study without privacy.
+func TestQueriesWithoutPrivacyDiscloseTheValueOfTheLatestPatient(t *testing.T) {
+	t.Parallel()
+	e := clustertest.NewExchange(t, clustertest.StartCluster(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}))
+	clustertest.RequireOutput(t, e.Directory, "study", "create", writeTextFile(t, fmt.Sprintf(heartStudy, "none")))
+	sumAges := func(newRows string, patientCount uint64) float64 {
+		devices := clustertest.NewCommand(t, e.Directory, "fleet", "--study=heart", "--subject=id", "--wait",
+			fmt.Sprint("--seed=", patientCount), "--data", writeTextFile(t, newRows))
+		require.NoError(t, devices.Start())
+		t.Cleanup(func() { _ = devices.Wait() })
+		result := runCompleteQuery(e, patientCount, "study", "statistics")
+		return result.RecordCount.Value * result.Columns[0].Mean.Value
+	}
+	table, _ := generateHeartTable()
+	earlierSum := sumAges(table, 32)
+	require.InDelta(t, 47.123, sumAges("id,age,sex,num\n40,47.123,F,1\n", 33)-earlierSum, 0.001)
 }

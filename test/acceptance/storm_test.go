@@ -14,6 +14,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -118,6 +119,7 @@ func (e *exchange) hasSentSnapshot(name string) bool {
 
 // A and B commit a revocation while C is down. A dies, and B returns from an older copy of its directory.
 func TestRevocationSurvivesRollbackOfItsOnlyRunningHolder(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	p, olderCopy := e.addMember(protocol.Ed25519), t.TempDir()
 	// The aggregator would remember the position, which is further evidence.
@@ -143,6 +145,7 @@ func TestRevocationSurvivesRollbackOfItsOnlyRunningHolder(t *testing.T) {
 
 // The aggregator is paused meanwhile, so it resumes its consent stream from a position that no log holds.
 func TestSnapshotIsSentAndStreamResumesDuringStorm(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	revoker, s := e.addMember(protocol.Ed25519), e.startStorm()
 	require.NoError(t, e.PauseNode("aggregator-0"))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
@@ -19,6 +20,7 @@ import (
 // TestDocumentedStudyTrainsOnANewTable runs the first study file and the
 // commands of docs/researchers.md, on a table as a spreadsheet saves it.
 func TestDocumentedStudyTrainsOnANewTable(t *testing.T) {
+	testprogram.RunInParallel(t)
 	document, err := os.ReadFile("../../docs/researchers.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```yaml\n(.*?)```\n+```sh\n(.*?)```").FindStringSubmatch(string(document))

@@ -17,6 +17,8 @@ import (
 const (
 	waitTimeout  = 2 * time.Minute
 	pollInterval = 50 * time.Millisecond
+	// After refreshDelay, waitUntil runs the periodic refresh that commonScript holds. Nothing else repeats a refresh that timed out.
+	refreshDelay = 30 * time.Second
 )
 
 // page is a tab in a browser with its own profile. A script error or a violation of the
@@ -85,10 +87,15 @@ func evaluateScript[T any](p *page, expression string) T {
 // waitUntil continues after an error, because the page may reload meanwhile.
 func (p *page) waitUntil(expression string) {
 	p.t.Helper()
+	refreshTime := time.Now().Add(refreshDelay)
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
 		isTrue, err := tryScript[bool](p, "Promise.resolve("+expression+").then(Boolean)")
 		if isTrue {
 			return
+		}
+		if time.Now().After(refreshTime) {
+			refreshTime = time.Now().Add(refreshDelay)
+			_, _ = tryScript[bool](p, "window.runPeriodicRefresh?.(), true")
 		}
 		if time.Now().After(deadline) {
 			p.t.Fatalf("%s is still false (error: %v). The page has:\n%s", expression, err, p.getText("body"))

@@ -26,8 +26,30 @@ model: {architecture: logistic, label: event > 0, ranges: {pulse: [40, 120]}}`)
 	p := openPage(t, e.startProcess("study", "dashboard", "heart", "--evaluation-data", path).waitForOutput("Dashboard: "))
 	p.waitForText("#evaluation", "at version 1")
 	p.waitForText("#results", "Devices: 1.")
+	assert.Contains(t, p.getText("#results table"), "Value in version 1")
 	assert.Contains(t, p.getText("#evaluation"), "accuracy: 0.5 at version 1")
 	assert.Contains(t, p.getText("#results"), "These are the training records")
+}
+
+func TestDashboardShowsSurvivalCurvesAndHazardRatios(t *testing.T) {
+	t.Parallel()
+	e, path := startExchange(t, 1), filepath.Join(t.TempDir(), "records.csv")
+	rows := "<b>,1,1\n<b>,2,1\n<b>,2,0\n<b>,2,0\nplacebo,1,1\nplacebo,1,1\nplacebo,2,1\nplacebo,2,0\n"
+	require.NoError(t, os.WriteFile(path, []byte("arm,years,event\n"+strings.Repeat(rows, 5)), 0o600))
+	e.createStudy("heart", heartTitle, `paused: true
+terms: {purpose: research, currency: USD, description: Test., privacy: none}
+schedule: {round_duration: 2s}
+model:
+  {architecture: logistic, label: event > 0, ranges: {years: [0, 2]}, categories: {arm: [placebo, <b>]}, survival: {time: years, intervals: [1, 2]}}`)
+	e.startProcess("fleet", "--study", "heart", "--data", path, "--devices", "1", "--dropout", "0", "--wait").waitForOutput("patients granted mandates")
+	assert.Regexp(t, `arm = placebo: survival at 2 +0\.25 \(`, e.runQuery("survival", "heart", "--by", "arm"))
+	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	p.waitForText("#results", "arm = <b>: survival at 2")
+	assert.Contains(t, p.getText("#results .columns"), "arm = <b>")
+	assert.Contains(t, p.getText("#results .columns"), "Time")
+	assert.Contains(t, e.runQuery("coefficients", "heart"), "The fit has converged.")
+	p.waitForText("#results", "The fit has converged.")
+	assert.Regexp(t, `hazard ratio: arm: placebo vs <b>\s*2\.09 \(`, p.getText("#results table"))
 }
 
 // runQuery runs a subcommand of study until a device uploads within its round, and returns the output.

@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,17 +10,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
-// uploadZeros ignores a refusal, after which the caller tries again.
-func (m studyMember) uploadZeros(ctx context.Context) {
+// uploadZeroDelta ignores a refusal, after which the caller tries again.
+func (m studyMember) uploadZeroDelta(ctx context.Context) {
 	if selection, err := m.device.CheckIn(ctx, 1, m.mandateIndex); err == nil {
 		defer selection.Disconnect()
-		if upload := selection.NewUpload(1, make([]byte, 2*selection.CountClippedValues())); m.device.SignUpload(upload) == nil {
+		payload := make([]byte, 2*selection.ParameterCount)
+		if selection.HasClippingIndicator {
+			// An indicator of 0 would mean that training failed.
+			payload = binary.LittleEndian.AppendUint16(payload, 8191)
+		}
+		if upload := selection.NewUpload(1, payload); m.device.SignUpload(upload) == nil {
 			_ = selection.Upload(ctx, upload)
 		}
 	}
@@ -40,7 +47,7 @@ func (e *exchange) publishFirstVersion() {
 	require.NoError(e.T, err)
 	member := addStudyMember(e.Context, e.T, e.Registrar, study, time.Now().Add(time.Hour))
 	e.WaitUntil("the first version", func() bool {
-		member.uploadZeros(e.Context)
+		member.uploadZeroDelta(e.Context)
 		study, err := e.Public.GetStudy(e.Context, 1)
 		return err == nil && study.GetHeadVersion() > 0
 	})
@@ -55,6 +62,16 @@ func (e *exchange) rollBackStudy() uint64 {
 func TestDashboardReachesEveryVersionAndKeepsItsRowsInPlace(t *testing.T) {
 	t.Parallel()
 	e := startStudyWithVersion(t)
+	// Concurrent commands share their fsyncs.
+	var group errgroup.Group
+	group.SetLimit(16)
+	for range 1250 {
+		group.Go(func() error {
+			_, err := e.Researcher.RollBackStudy(e.Context, 1, 0)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
 	for head := uint64(0); head < 1300; {
 		head = e.rollBackStudy()
 	}

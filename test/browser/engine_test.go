@@ -40,7 +40,9 @@ func runInEachEngine(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
 	for name := range programsByEngine {
 		t.Run(string(name), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); name != chromium {
+				testprogram.SkipUnlessLong(t)
+			}
 			requireEngine(t)
 			test(t)
 		})

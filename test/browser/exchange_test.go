@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +29,9 @@ type exchange struct {
 	proxy         *proxy
 	// portalURL is where browsers reach the portal.
 	portalURL string
+	// roundDuration is that of createBeatStudy. By default a round outlasts the test: a restore charges every round that
+	// may have been lost, so with short rounds the test's speed would decide whether any budget is left.
+	roundDuration time.Duration
 }
 
 func startExchange(t *testing.T, ledgerCount int) *exchange {
@@ -38,7 +42,7 @@ func startExchange(t *testing.T, ledgerCount int) *exchange {
 func newExchange(t *testing.T, running *localcluster.Cluster) *exchange {
 	address := reserveAddress(t)
 	front := startProxy(t, address)
-	return &exchange{Exchange: clustertest.NewExchange(t, running), portalAddress: address, proxy: front, portalURL: front.URL}
+	return &exchange{Exchange: clustertest.NewExchange(t, running), portalAddress: address, proxy: front, portalURL: front.URL, roundDuration: time.Hour}
 }
 
 func reserveAddress(t *testing.T) string {
@@ -122,6 +126,6 @@ func (e *exchange) createStudy(name, title, rest string) string {
 
 func (e *exchange) createBeatStudy(name, title, description, currency string, compensation int) string {
 	return e.createStudy(name, title, fmt.Sprintf(`terms: {purpose: arrhythmia_research, compensation: %d, currency: %s, description: %q}
-schedule: {round_duration: 2s}
-model: {architecture: logistic, preset: ecg_beats}`, compensation, currency, description))
+schedule: {round_duration: %s}
+model: {architecture: logistic, preset: ecg_beats}`, compensation, currency, description, e.roundDuration))
 }

@@ -10,12 +10,18 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
-// restoreBackup stops the cluster, and starts one that is restored from the backup.
+// restoreBackup replaces the cluster with one that is restored from the backup, and accepts grants.
 func (e *exchange) restoreBackup(backupDirectory string) {
 	require.NoError(e.T, e.StopNodes())
+	e.startSuccessor(backupDirectory)
+	clustertest.ReopenRestoredCluster(e.T, e.Directory)
+}
+
+// startSuccessor starts the result of "restore" with arguments.
+func (e *exchange) startSuccessor(arguments ...string) {
 	addresses := clustertest.ReserveAddresses(e.T, 3)
 	directory := e.T.TempDir()
-	e.runCommand("restore", backupDirectory, "--cluster", directory, "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
+	e.runCommand(append([]string{"restore", "--cluster", directory, "--ledger-address", addresses[0], "--aggregator-address", addresses[1] + "," + addresses[2]}, arguments...)...)
 	e.Cluster = clustertest.StartCluster(e.T, localcluster.Options{Directory: directory})
 }
 
@@ -40,10 +46,6 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 		p.pressButtons("#dialog-submit")
 		p.waitForText("#study-1", "Taking part until")
 
-		p.pressButtons("#devices [id^=remove-]")
-		p.waitForText("dialog", "This device still has your consent")
-		p.pressButtons("#dialog-cancel")
-
 		// The backup lacks the revocation, and has lower positions than the browser has seen.
 		backupDirectory := filepath.Join(t.TempDir(), "backup")
 		callLedger[any](e, "backup", backupDirectory)
@@ -56,7 +58,8 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 		p.refreshUntil("#status", "restored from a backup")
 		require.Contains(t, p.getText("#study-1"), "Consent revoked")
 		require.Contains(t, p.getText("#history"), "restored from a backup")
-		p.signWithUnusedDevice("#review-1")
+		p.waitForText("#history", "You revoked consent")
+		p.pressButtons("#review-1", "#dialog-submit")
 		p.waitForText("#study-1", "Taking part until")
 		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[2].State)
 
@@ -75,9 +78,7 @@ func TestRestoreNoticeSaysWhatWasLost(t *testing.T) {
 		e.createBeatStudy("later", "A later study", heartDescription, "USD", 5)
 		s.pressButtons("#revoke-1", "#dialog-submit")
 		s.requireRevocation()
-		s.pressButtons("#show-view-find")
-		s.signWithUnusedDevice("#review-2")
-		s.waitForText("#study-2", "Taking part until")
+		s.joinStudy(2)
 		s.pressButtons("#create-recovery-code")
 		laterCode := s.saveRecoveryCode()
 		laterPatient := openPage(t, e.invitePatient().Link)
@@ -89,7 +90,11 @@ func TestRestoreNoticeSaysWhatWasLost(t *testing.T) {
 		e.createBeatStudy("other", "A study with a reused ID", heartDescription, "USD", 5)
 		e.startPortal()
 		s.refreshUntil("#status", "Nothing trains on your data")
-		require.Regexp(t, "(?s)Lost: the revocation for .?"+heartTitle+".*Lost: your consent for .?A later study", s.getText("#status"))
+		require.Regexp(t, "Lost: your consent for .?A later study", s.getText("#status"))
+		// The page sends its own revocation again, so that is not lost.
+		require.NotContains(t, s.getText("#status"), "Lost: the revocation")
+		s.waitForText("#history", "You revoked consent")
+		require.Len(t, e.getAudit(s.invited.PatientID).Revocations, 2)
 		require.Contains(t, s.getText("#study-1"), "Consent revoked")
 		s.checkLayoutInBothLanguages("restored")
 		s.refreshUntil("#account", "Valid recovery codes: 2")

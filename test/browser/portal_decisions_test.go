@@ -70,6 +70,17 @@ func TestDecisionScenarios(t *testing.T) {
 	}
 }
 
+func TestUnansweredRevocationDelaysEveryGrantAndNoOtherRevocation(t *testing.T) {
+	t.Parallel()
+	r := startDecisionRunner(t)
+	r.runSteps("grant alpha", "grant beta", "network offline", "revoke alpha", "network online")
+	r.pressButtons("#revoke-2", "#dialog-submit")
+	r.waitForText("#study-2", "Consent revoked")
+	r.submitGrant("beta")
+	r.refreshState()
+	r.runSteps("restart", "expect_active alpha", "resend", "expect_active beta")
+}
+
 func startDecisionRunner(t *testing.T) *decisionRunner {
 	e := startExchange(t, 1)
 	enrolled := callLedger[object](e, "patient", "enroll", filepath.Join(t.TempDir(), "patient.json"))
@@ -148,7 +159,7 @@ func (r *decisionRunner) runStep(action, argument string) {
 		require.Contains(r.t, storageScripts, argument)
 		evaluateScript[any](r.page, "(async () => {"+storageScripts[argument]+"})()")
 	case "wait_until_stored":
-		r.waitUntil(importModule("database.js") + ".then(({ updateRecord }) => updateRecord((stored) => stored, [])).then((record) => record.pendingWrites.length)")
+		r.waitUntil(importModule("database.js") + ".then(({ updateRecord }) => updateRecord((stored) => stored, [])).then((record) => record.outbox.some(({ answer }) => !answer))")
 	case "restart":
 		r.reloadPage()
 		r.waitForText("#patient-id", r.patientID)
@@ -182,7 +193,8 @@ func (r *decisionRunner) checkExpectation(action, argument string) {
 		require.ElementsMatch(r.t, strings.Fields(argument), names)
 	case "expect_training":
 		// The page does not train, but shows these studies as "Taking part".
-		r.waitUntil(fmt.Sprintf("[...document.querySelectorAll('article:has(.badge.success) h3')].map((title) => title.textContent).sort().join(' ') === %q", argument))
+		r.waitUntil(fmt.Sprintf(`[...document.querySelectorAll('article .badge')].filter((badge) => badge.textContent.startsWith('Taking part until'))
+			.map((badge) => badge.closest('article').querySelector('h3').textContent).sort().join(' ') === %q`, argument))
 	case "expect_pending":
 		r.waitUntil(fmt.Sprintf("document.getElementById('status').innerText.includes('You asked to revoke') === %t", argument == "yes"))
 	default:
@@ -210,7 +222,8 @@ func (r *decisionRunner) revokeStudy(studyID int) {
 	evaluateScript[any](r.page, fmt.Sprintf("%s.then(({ revokeConsent }) => revokeConsent(%d))", importModule("revocations.js"), studyID))
 	switch r.network.Load().name {
 	case "online":
-		r.waitForAnswers()
+		// The libraries send the whole outbox with each revocation.
+		r.resendWrites()
 	case "drop_responses":
 		r.exchange.WaitUntil("the revocation commits", func() bool { return r.droppedWriteCount.Load() > droppedCount })
 	}
@@ -218,7 +231,8 @@ func (r *decisionRunner) revokeStudy(studyID int) {
 
 func (r *decisionRunner) listPendingPayloads() []string {
 	return evaluateScript[[]string](r.page, `Promise.all(['store.js', 'revocations.js'].map(importModule))
-		.then(([{ getState }, { listPendingWrites }]) => listPendingWrites(getState()).map(({ signed }) => signed.payload))`)
+		.then(([{ getState }, { listPendingWrites }]) => listPendingWrites(getState()).flatMap(({ signed, signedById }) => [signed, signedById]))
+		.then((encodings) => encodings.filter(Boolean).map(({ payload }) => payload))`)
 }
 
 // waitForAnswers waits until only held writes are pending.
@@ -230,5 +244,8 @@ func (r *decisionRunner) waitForAnswers() {
 func (r *decisionRunner) resendWrites() {
 	r.network.Store(&networkState{name: "online"})
 	r.waitForAnswers()
+	r.waitUntil(`Promise.all(['store.js', 'revocations.js'].map(importModule)).then(([{ getState }, { isOutboxEmpty }]) => isOutboxEmpty(getState()))`)
+	// Only this view makes a refresh read the open studies.
+	evaluateScript[any](r.page, importModule("navigation.js")+".then(({ showView }) => showView('find'))")
 	r.refreshState()
 }

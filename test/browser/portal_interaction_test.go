@@ -88,7 +88,7 @@ func TestOnlyDeliberateInputSignsRevokesOrRemoves(t *testing.T) {
 		require.Empty(t, recorded.Revocations)
 		s.pressButtons(lastRemoveButton, "#dialog-submit")
 		require.Equal(t, 1, s.countElements("#devices h3"))
-		s.requireFocus("main")
+		s.requireFocus("#status")
 
 		// A receipt fails, and a device link arrives, while the patient reads the revocation dialog.
 		failure, failRequests := context.WithCancel(t.Context())

@@ -241,3 +241,19 @@ func TestRepeatedShowMoreKeepsPageSizeValid(t *testing.T) {
 	callLedger[any](s.exchange, "patient", "revoke", "--patient", s.invited.PatientID)
 	s.refreshUntil("#study-1", "Consent revoked")
 }
+
+func TestRevocationWaitsForNoAudit(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.exchange.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/GetAudit") {
+			_, _ = io.Copy(io.Discard, request.Body) // The server notices a disconnection only after the body.
+			<-request.Context().Done()
+			return
+		}
+		portal.ServeHTTP(writer, request)
+	})
+	s.reloadPage()
+	s.pressButtons("#revoke-1", "#dialog-submit")
+	s.requireRevocation()
+}

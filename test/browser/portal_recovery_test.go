@@ -151,7 +151,7 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 
 		e.proxy.setStartupScript(buildClickScript(`
 			setInterval(() => navigator.sendBeacon('/report-text', document.body?.innerText), 5000);
-			for (const selector of ['#review-1', '[name=device]', '#dialog-submit']) await clickElement(selector);`))
+			for (const selector of ['#review-1', '#dialog-submit']) await clickElement(selector);`))
 		e.proxy.CloseClientConnections()
 		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[0].State)
 		browser.openWithDiskStorage(e.portalURL)

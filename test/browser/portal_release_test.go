@@ -61,6 +61,10 @@ func TestStorageOfReleaseOpensWhole(t *testing.T) {
 				require.Contains(t, p.getText("#study-1"), "No privacy protection")
 				require.Regexp(t, "(?s)No exact columns.*No privacy protection.*at least 2 people", p.getText("dialog"))
 				p.checkLayout("released-study")
+				if kind == "revocation" {
+					// The ledger has no link of the stored device, and no mandate needs it.
+					p.toggleCheckbox(p.listValues("dialog [name=device]:not(:checked)")[0])
+				}
 				p.pressButtons("#dialog-submit")
 				p.waitForText("#status", "You gave consent")
 				var states []string

@@ -15,6 +15,13 @@ func (e *exchange) createBackup() string {
 	return directory
 }
 
+// restoreBehindPortal replaces the cluster, and returns the portal of its successor.
+func (s participation) restoreBehindPortal(backupDirectory string) *process {
+	s.portal.stopProcess()
+	s.exchange.restoreBackup(backupDirectory)
+	return s.exchange.startPortal()
+}
+
 // recoverIdentityFile returns the path of a new identity file that signs with the code's key.
 func (e *exchange) recoverIdentityFile(code string) string {
 	path := filepath.Join(e.T.TempDir(), "patient.json")
@@ -54,13 +61,14 @@ func TestLostRevocationIsListedAfterSeveralRestores(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
 	e := s.exchange
+	code := s.saveRecoveryCode()
 	backupDirectory := e.createBackup()
-	s.pressButtons("#revoke-1", "#dialog-submit")
-	s.requireRevocation()
+	callLedger[any](e, "patient", "revoke", e.recoverIdentityFile(code), "heart")
+	s.refreshUntil("#study-1", "Consent revoked")
 	s.portal.stopProcess()
 	e.restoreBackup(backupDirectory)
 	// The second restore gets a higher position than the lost revocation had.
-	lostPosition := evaluateScript[int](s.page, importModule("store.js")+".then(({ getState }) => getState().acknowledgedPosition)")
+	lostPosition := evaluateScript[int](s.page, importModule("store.js")+".then(({ getState }) => getState().audit.position)")
 	for e.getAudit(s.invited.PatientID).Position <= lostPosition {
 		callLedger[any](e, "patient", "enroll", filepath.Join(t.TempDir(), "patient.json"))
 	}
@@ -69,9 +77,10 @@ func TestLostRevocationIsListedAfterSeveralRestores(t *testing.T) {
 	s.refreshUntil("#status", "restored from a backup")
 	require.Contains(t, s.getText("#status"), "Lost: the revocation for")
 	require.Contains(t, s.getText("#study-1"), "Consent revoked")
+	require.Zero(t, s.countElements("#dismiss-renewal"))
 
 	// The next cluster does not descend from the one that the browser knows.
-	s.signWithUnusedDevice("#review-1")
+	s.pressButtons("#review-1", "#dialog-submit")
 	s.waitForText("#study-1", "Taking part until")
 	portal.stopProcess()
 	e.restoreBackup(backupDirectory)
@@ -103,15 +112,24 @@ func TestBrowserWithLostCodeDoesNotSayThatConsentHasEnded(t *testing.T) {
 func TestDeviceOfSuspendedMandateStaysSelected(t *testing.T) {
 	t.Parallel()
 	s := startParticipation(t)
-	s.portal.stopProcess()
-	s.exchange.restoreBackup(s.exchange.createBackup())
-	s.exchange.startPortal()
+	s.restoreBehindPortal(s.exchange.createBackup())
 	s.refreshUntil("#study-1", "Stopped after a system restore")
 	s.pressButtons("#review-1")
 	require.Equal(t, 1, s.countElements("dialog [name=device]:checked"))
 	for _, selector := range []string{"dialog", "#study-1"} {
-		require.Contains(t, s.getText(selector), "the privacy used may be higher than shown")
+		require.Contains(t, s.getText(selector), "the privacy used includes every round that may have been lost")
 	}
+}
+
+func TestRestoreThatLostNoRoundDoesNotWarnOfUncountedPrivacy(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	s := e.startParticipation()
+	// The suspension aborts the open round.
+	callLedger[any](e, "study", "suspend", "heart", "--comment", "Under review")
+	s.restoreBehindPortal(e.createBackup())
+	s.refreshUntil("#study-1", "Stopped after a system restore")
+	require.Contains(t, s.getText("#study-1"), "the privacy used includes every round that may have been lost")
 }
 
 func TestDescriptionOfAbandonedRestoreIsIgnored(t *testing.T) {

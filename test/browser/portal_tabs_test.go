@@ -72,13 +72,14 @@ func TestTabWithExceededQuotaDropsKeyThatTheRecordNoLongerHas(t *testing.T) {
 	}
 }
 
-func TestTabWithFailedStorageStopsRevocationThatAnotherTabCovered(t *testing.T) {
+func TestTabWithFailedStorageLearnsTheAnswerThatAnotherTabReceived(t *testing.T) {
 	t.Parallel()
 	r := startDecisionRunner(t)
 	r.runSteps("grant alpha", "network offline", "revoke alpha", "network online", "storage failing")
 	r.refreshUntil("#status", storageWarning)
+	evaluateScript[bool](r.page, "window.fetch = () => window.Promise.reject(new TypeError('injected fault')), true")
 	selectFailedTab := r.openTab(r.exchange.portalURL)
-	r.runSteps("expect_pending yes", "storage failing", "revoke all")
+	r.runSteps("expect_pending yes", "storage failing", "resend")
 	selectFailedTab()
 	r.runSteps("expect_pending no", "expect_active")
 	r.waitForText("#study-1", "Consent revoked")

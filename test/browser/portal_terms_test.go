@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -152,10 +154,14 @@ func TestBenchmarkClusterAndCriteriaAreStated(t *testing.T) {
 		require.Contains(t, s.getText("#status"), "This is a test system.")
 		s.requireDialog("#review-1", "This is a test system")
 
-		document, err := (&protocol.Terms{
+		terms := &protocol.Terms{
 			Purpose: "research", Currency: "USD", MinContributorCount: 20, Fields: []protocol.Field{{Name: "history", Columns: []string{"age", "<b>x</b>"}}},
 			Criteria: []protocol.Criterion{{Column: "age", Operator: ">=", Value: "65"}}, Texts: []protocol.Text{{Language: "en", Title: "Title", Description: "Text."}},
-		}).Marshal()
+		}
+		document, err := terms.Marshal()
+		require.NoError(t, err)
+		terms.Columns = []cells.Column{{Name: "age", Type: cells.TypeNumber}, {Name: "<b>x</b>", Type: cells.TypeText}}
+		typed, err := terms.Marshal()
 		require.NoError(t, err)
 		// The stopped server cannot replace the stored terms.
 		s.portal.stopProcess()
@@ -163,6 +169,7 @@ func TestBenchmarkClusterAndCriteriaAreStated(t *testing.T) {
 		for pattern, document := range map[string][]byte{
 			"<b>x</b> age.*age of at least 65.*Taking part reveals that you meet.*No privacy protection.*at least 20 people": document,
 			"cannot show these terms[^\n]*\n+Close$": append(document, 0),
+			"cannot show these terms":                slices.Concat(typed[:len(typed)-1], []byte("\x01\x00\x01x\x00\x00\x00\x00")),
 		} {
 			evaluateScript[bool](s.page, fmt.Sprintf("%s.then((store) => store.updateState((state) => { state.studies[0].termsDocument = %q; })).then(() => true)",
 				importModule("store.js"), base64.StdEncoding.EncodeToString(document)))
@@ -176,13 +183,17 @@ func TestPatientSeesCriteriaQueriesExclusionAndClosure(t *testing.T) {
 		e, dataPath := startExchange(t, 1), filepath.Join(t.TempDir(), "data.csv")
 		require.NoError(t, os.WriteFile(dataPath, []byte("age,risk\n70,high\n66,low\n30,low\n"), 0o600))
 		e.createStudy("risk", "Risk by age", fmt.Sprintf(`
-terms: {purpose: research, compensation: 5, currency: USD, description: Text., privacy: none, eligibility: ["age >= 65"]}
+terms: {purpose: research, compensation: 5, currency: USD, description: Text., privacy: none, eligibility: ["age >= 65"], columns: {age: {unit: <i>a</i>, range: [0, 120.5], missing_values: [999]}}}
 schedule: {round_duration: 2s, version_limit: 1}
 model: {architecture: logistic, sample_data: %q, label: risk, fields: {demographics: [age], diagnosis: [risk]}}`, dataPath))
 		e.startPortal()
 		invited := e.invitePatient()
 		p, devicePath := e.enrollAndGrant(invited)
 		p.requireDialog("#review-1", "adds to statistics.*age of at least 65.*Taking part reveals")
+		p.pressButtons("#review-1")
+		evaluateScript[bool](p, "document.querySelector('dialog dd details').open = true")
+		require.Regexp(t, "(?s)age.*A number. Unit: <i>a</i>. From 0 to 120.5. .*no value: 999.*risk.*One of high low", p.getText("dialog"))
+		p.pressButtons("#dialog-cancel")
 		e.startProcess("device", "run", devicePath, "--data", dataPath, "--sync-interval", "200ms")
 		p.refreshUntil("#study-1", "Training finished")
 		callLedger[any](e, "study", "statistics", "risk")

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,8 +35,9 @@ type audit struct {
 		StudyID           int   `json:"study_id"`
 		ExpiryMs          int64 `json:"expiry_ms"`
 		Earned            int
-		TermsHash         string `json:"terms_hash"`
-		ContributionCount int    `json:"contribution_count"`
+		DeviceKeys        []string `json:"device_keys"`
+		TermsHash         string   `json:"terms_hash"`
+		ContributionCount int      `json:"contribution_count"`
 	}
 	Revocations []struct {
 		Kind     string
@@ -45,6 +47,7 @@ type audit struct {
 
 func startPortalExchange(t *testing.T) (*exchange, *process) {
 	e := startExchange(t, 3)
+	e.roundDuration = 2 * time.Second
 	e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
 	e.createBeatStudy("screening", "Sàng lọc rung nhĩ bằng đồng hồ thông minh", "Thiết bị của bạn huấn luyện mô hình phát hiện rung nhĩ.", "VND", 200)
 	return e, e.startPortal()
@@ -125,12 +128,11 @@ func (p *page) refreshState() {
 	evaluateScript[bool](p, importModule("refresh.js")+".then(({ refreshState }) => refreshState()).then(() => true)")
 }
 
-// refreshUntil makes the page visible again and again, because it otherwise refreshes only every 15 s.
+// refreshUntil runs at least one whole refresh, and leaves none running.
 func (p *page) refreshUntil(selector, text string) {
 	p.t.Helper()
-	timerID := evaluateScript[int](p, "setInterval(() => document.dispatchEvent(new Event('visibilitychange')), 500)")
-	p.waitForText(selector, text)
-	evaluateScript[bool](p, fmt.Sprintf("clearInterval(%d), true", timerID))
+	p.waitUntil(fmt.Sprintf("%s.then(({ refreshState }) => refreshState()).then(() => %s?.innerText.includes(%q))",
+		importModule("refresh.js"), showElement(selector), text))
 }
 
 func (p *page) checkLayoutInBothLanguages(name string, openDialog ...string) {

@@ -21,61 +21,6 @@ func (s participation) openSecondBrowser() *page {
 	return second
 }
 
-// signWithUnusedDevice opens a study, selects a device that no active mandate names, and signs.
-func (p *page) signWithUnusedDevice(opener string) {
-	p.t.Helper()
-	p.pressButtons(opener)
-	p.focusWithTab("dialog [name=device]:not(:checked)")
-	p.pressKeys(" ")
-	p.pressButtons("#dialog-submit")
-}
-
-func TestRemovedDeviceIsNotSelectedInAnotherBrowser(t *testing.T) {
-	runInEachEngine(t, func(t *testing.T) {
-		s := startParticipation(t)
-		second := s.openSecondBrowser()
-		var pairingCodes []string
-		for _, p := range []*page{s.page, second} {
-			p.pressButtons("[id^=pair-]")
-			p.waitForText("#pairing-code", " ")
-			pairingCodes = append(pairingCodes, p.getText("#pairing-code"))
-			p.pressButtons("#dialog-cancel")
-		}
-		require.Equal(t, pairingCodes[0], pairingCodes[1])
-
-		s.pressButtons("#revoke-all", "#dialog-submit")
-		s.requireRevocation()
-		s.pressButtons("#devices [id^=remove-]", "#dialog-submit")
-		second.refreshUntil("#study-1", "Consent revoked")
-		second.pressButtons("#review-1", "#dialog-submit")
-		require.Contains(t, second.getText("dialog"), "Select at least one device")
-		second.checkLayout("unused-device")
-		second.pressButtons("#dialog-cancel")
-
-		s.exchange.linkDevice(second)
-		second.pressButtons("#review-1", "#dialog-submit")
-		second.waitForText("#study-1", "Taking part until")
-		require.Regexp(t, "Devices: My watch\n", second.getText("#study-1"))
-		s.refreshUntil("#study-1", "Taking part until")
-		require.NotContains(t, s.getText("#status"), "You revoked consent")
-	})
-}
-
-func TestDeviceThatIsRemovedWhileTermsAreOnScreenIsNotSigned(t *testing.T) {
-	runInEachEngine(t, func(t *testing.T) {
-		s := startParticipation(t)
-		s.exchange.createBeatStudy("other", "Another study", heartDescription, "USD", 5)
-		second := s.openSecondBrowser()
-		second.pressButtons("#show-view-find", "#review-2")
-		s.pressButtons("#revoke-1", "#dialog-submit")
-		s.requireRevocation()
-		s.pressButtons("#devices [id^=remove-]", "#dialog-submit")
-		second.pressButtons("#dialog-submit")
-		require.Contains(t, second.getText("dialog"), "no longer takes part")
-		require.Len(t, s.exchange.getAudit(s.invited.PatientID).Mandates, 1)
-	})
-}
-
 func TestRecoveryCodeInEnrollmentFieldIsNeverSent(t *testing.T) {
 	runInEachEngine(t, func(t *testing.T) {
 		s := startParticipation(t)

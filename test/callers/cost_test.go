@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -52,7 +53,8 @@ func (f *fixture) startPortal() (url string, config *tls.Config, stop func() tim
 }
 
 // BenchmarkPortalRevocations sends what the page sends for a patient of three studies who opens it
-// and revokes, on a new TLS connection. The ledger has 400 open and 3,000 closed studies.
+// and revokes, on a new TLS connection. A returning browser shows its stored audit, so its revocation waits for no read.
+// The ledger has 400 open and 3,000 closed studies.
 func BenchmarkPortalRevocations(b *testing.B) {
 	f := startFixture(b)
 	f.createStudies(3000, fedfencev1.StudyState_STUDY_STATE_CLOSED)
@@ -66,32 +68,39 @@ func BenchmarkPortalRevocations(b *testing.B) {
 			knownPosition = position
 		}
 		url, config, stopPortal := f.startPortal()
-		var responseBytes atomic.Int64
+		var responseBytes, revocationCount atomic.Int64
+		revocationLatencies := make([]time.Duration, len(patients))
 		startUsage := f.getLedgerUsage()
-		latencies, err := runOpenLoop(patients, *patientsPerSecond, func(patient protocol.PatientID) (err error) {
+		latencies, err := runOpenLoop(patients, *patientsPerSecond, func(patient protocol.PatientID) error {
 			transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true}
 			defer transport.CloseIdleConnections()
-			send := func(path string, message proto.Message) {
-				sizeBytes, sendErr := sendRequest(b.Context(), transport, url+path, message, true)
+			startTime := time.Now()
+			send := func(path string, message proto.Message) error {
+				sizeBytes, err := sendRequest(b.Context(), transport, url+path, message, true)
 				responseBytes.Add(sizeBytes)
-				err = errors.Join(err, sendErr)
+				return err
 			}
 			audit := f.newAuditRequest(patient)
-			refreshPage := func(knownPosition uint64) {
-				send("/config.json", nil)
+			readAudit := func(knownPosition uint64) error {
 				audit.KnownTermsPosition = &knownPosition
-				send(rpc.PatientServiceGetAuditProcedure, audit)
+				return send(rpc.PatientServiceGetAuditProcedure, audit)
 			}
-			refreshPage(knownPosition)
-			send(rpc.PatientServiceWriteProcedure, &fedfencev1.WriteRequest{Write: panicOnError(client.Sign(&protocol.Revocation{Header: f.newHeader(patient)}, f.key))})
-			refreshPage(position)
-			return err
+			configErr := send("/config.json", nil)
+			var firstRead errgroup.Group
+			if firstRead.Go(func() error { return readAudit(knownPosition) }); browser == "new" {
+				_ = firstRead.Wait() // The next call returns its error again.
+			}
+			revocation := panicOnError(client.Sign(&protocol.NamedRevocation{Header: f.newHeader(patient)}, f.key))
+			writeErr := send(rpc.PatientServiceWriteProcedure, &fedfencev1.WriteRequest{Write: revocation})
+			revocationLatencies[revocationCount.Add(1)-1] = time.Since(startTime)
+			return errors.Join(configErr, writeErr, firstRead.Wait(), send("/config.json", nil), readAudit(position))
 		})
 		require.NoError(b, err, "the median visit took %.0f ms", getPercentileMs(latencies, 50))
 		count := float64(len(patients))
 		b.ReportMetric((f.getLedgerUsage().CPUSeconds-startUsage.CPUSeconds)*1e6/count, browser+"-replicas-µs")
 		b.ReportMetric(stopPortal().Seconds()*1e6/count, browser+"-portal-µs")
 		b.ReportMetric(float64(responseBytes.Load())/count, browser+"-bytes")
+		b.ReportMetric(getPercentileMs(revocationLatencies, 99), browser+"-revocation-p99-ms")
 		b.ReportMetric(getPercentileMs(latencies, 50), browser+"-visit-p50-ms")
 		b.ReportMetric(getPercentileMs(latencies, 99), browser+"-visit-p99-ms")
 	}

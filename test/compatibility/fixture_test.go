@@ -17,17 +17,23 @@ import (
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
 
+// keysChangedByRestore are those of `study show`, because a restore suspends a study and skips version numbers.
+var keysChangedByRestore = []string{"head_version", "review_state", "last_review"}
+
 // fixture is an extracted archive, in whose directory this build's commands run.
 type fixture struct {
 	t         *testing.T
 	directory string
 	// clusterDirectory is relative to directory.
 	clusterDirectory string
+	// restoreArguments are the sources and further flags of restoreCluster, and restored is what they held.
+	restoreArguments []string
+	restored         map[string]any
 }
 
 func extractFixture(t *testing.T, archiveName string) *fixture {
 	t.Parallel()
-	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/"+archiveName), clusterDirectory: "cluster"}
+	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/"+archiveName), clusterDirectory: "cluster", restoreArguments: []string{"backup"}}
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
@@ -66,11 +72,11 @@ func (f *fixture) restoreCluster(ledgerCount int) localcluster.Options {
 	f.clusterDirectory = "restored"
 	executable := clustertest.BuildBinary(f.t)
 	addresses := clustertest.ReserveAddresses(f.t, 2+ledgerCount)
-	arguments := []string{"restore", "backup", "--aggregator-address", addresses[0] + "," + addresses[1]}
+	arguments := []string{"restore", "--max-gap", "0s", "--aggregator-address", addresses[0] + "," + addresses[1]}
 	for _, address := range addresses[2:] {
 		arguments = append(arguments, "--ledger-address", address)
 	}
-	f.runCommand(arguments...)
+	f.restored = f.runCommand(append(arguments, f.restoreArguments...)...)["restored"].(map[string]any)
 	return localcluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)}
 }
 

@@ -149,7 +149,7 @@ func TestRestoreKeepsTheModelsOfALostSegmentOfVersions(t *testing.T) {
 	cluster := clustertest.StartCluster(t, options)
 	require.Positive(t, f.runCommand("backup", "new-backup")["lost_segment_count"])
 	require.NoError(t, cluster.StopNodes())
-	f.restoreAgain()
+	f.restoreAgain("new-backup")
 	paths := f.listPaths(f.clusterDirectory + modelPattern)
 	require.Len(t, paths, 1)
 	require.Equal(t, expected, f.readFile(paths[0]))

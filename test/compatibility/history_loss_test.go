@@ -81,7 +81,9 @@ func TestRevokedAuditorsBackupCannotDecryptLaterObjects(t *testing.T) {
 	paths := f.listPaths("backup/models/*/*")
 	require.NoError(t, os.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return bytes.Equal(f.readFile(path), model) })]))
 	require.NoError(t, jsonfile.WriteValue(f.getPath("object-store.json"), bucket.Settings, 0o600))
-	require.EqualValues(t, 1, f.runCommand("backup", "extend", "backup", "object-store.json")["lost_model_count"])
+	f.restoreArguments = []string{"backup", "object-store.json", "--accept-damage"}
+	f.restoreCluster(1)
+	require.EqualValues(t, 1, f.restored["lost_model_count"])
 }
 
 // startClusterWithAcceptedLosses returns the paths of the lost model and segment, relative to a data directory.

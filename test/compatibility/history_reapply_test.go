@@ -53,7 +53,7 @@ func TestReapplyNeedsNoLostRecord(t *testing.T) {
 	require.NoError(t, os.Rename(f.getPath("restored/account-changes.json"), f.getPath("changes.json")))
 	require.NoError(t, cluster.StopNodes())
 
-	f.restoreAgain()
+	f.restoreAgain("new-backup")
 	require.Equal(t, map[string]any{"disabled": []any{id, intactID}, "closed": []any{id}}, f.runCommand("patient", "reapply", "changes.json"))
 	generation := f.runCommand("patient", "rotate-key", id, "second.json")["key_generation"].(float64)
 	require.Empty(t, f.runCommand("patient", "reapply", "changes.json")["disabled"])
@@ -74,7 +74,7 @@ func TestRepeatedReapplyRecognizesReplacementsWhoseRecordsAreLost(t *testing.T) 
 	require.NoError(t, os.Rename(f.getPath("restored/account-changes.json"), f.getPath("later-changes.json")))
 	require.NoError(t, cluster.StopNodes())
 
-	cluster = f.restoreAgain()
+	cluster = f.restoreAgain("new-backup")
 	require.Equal(t, []any{replacedID, disabledID}, f.runCommand("patient", "reapply", "changes.json")["disabled"])
 	f.runCommand("patient", "rotate-key", replacedID, "second.json")
 	f.runCommand("patient", "revoke", "stolen.json", "--all")

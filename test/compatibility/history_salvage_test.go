@@ -71,7 +71,7 @@ func requireModelOutlastsSegments(t *testing.T, segmentCount int, isLost func(sc
 
 	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
 	require.NoError(t, cluster.StopNodes())
-	f.restoreAgain()
+	f.restoreAgain("new-backup")
 	paths := f.listModelPaths("ledger-0", "700")
 	require.Len(t, paths, 1)
 	require.Equal(t, expected, f.readFile(paths[0]))
@@ -155,7 +155,7 @@ func TestBackupCountsTheModelsThatNoSegmentLists(t *testing.T) {
 	segmentCount := f.deleteSegmentsIf(func(content []byte) bool { return bytes.Contains(content, hash[:]) })
 	f.waitForMetric(clustertest.StartCluster(t, options), "ledger-0", "fedfence_ledger_lost_segments", segmentCount)
 	lostCount := f.runCommand("backup", "new-backup")["lost_model_count"]
-	expectedCount := len(f.listPaths("backup/models/*/*")) - len(f.listPaths("new-backup/models/*/*"))
+	expectedCount := len(f.listPaths("backup/models/*/*")) - len(f.listPaths("new-backup/*/models/*/*"))
 	require.Positive(t, expectedCount)
 	require.EqualValues(t, expectedCount, lostCount)
 	require.EqualValues(t, expectedCount, f.runCommand("backup", "new-backup")["lost_model_count"])
@@ -165,8 +165,7 @@ func TestBackupCountsTheModelsThatNoSegmentLists(t *testing.T) {
 	require.EqualValues(t, 0, f.runCommand("backup", "new-backup")["lost_model_count"])
 }
 
-// This is an expected failure: it passes while journal/bugs/unlisted-models-are-not-copied.md is open.
-func TestKnownBugWipedReplicaOmitsModelsThatNoSegmentLists(t *testing.T) {
+func TestWipedReplicaCopiesModelsThatNoSegmentLists(t *testing.T) {
 	f := extractFixture(t, version2Archive)
 	options := f.restoreCluster(3)
 	hash := sha256.Sum256(f.readFile(f.listModelPaths("ledger-0", "700")[0]))
@@ -177,5 +176,5 @@ func TestKnownBugWipedReplicaOmitsModelsThatNoSegmentLists(t *testing.T) {
 	f.waitForOutput(true, "", "status")
 	require.NoError(t, errors.Join(cluster.KillNode("ledger-1"), cluster.WipeNode("ledger-1"), cluster.RestartNode("ledger-1")))
 	f.waitForOutput(true, "", "status")
-	require.Len(t, f.listModelPaths("*", "700"), 2, "if ledger-1 now has the model, update unlisted-models-are-not-copied.md")
+	require.Len(t, f.listModelPaths("*", "700"), 3)
 }

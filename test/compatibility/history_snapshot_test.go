@@ -33,9 +33,10 @@ func (f *fixture) findSegment(nodeName string, content []byte) string {
 	return paths[slices.IndexFunc(paths, func(path string) bool { return bytes.Contains(f.readFile(path), content) })]
 }
 
-// restoreAgain replaces the backup and the stopped cluster by new-backup and its restore.
-func (f *fixture) restoreAgain() *localcluster.Cluster {
-	require.NoError(f.t, errors.Join(os.RemoveAll(f.getPath("restored")), os.RemoveAll(f.getPath("backup")), os.Rename(f.getPath("new-backup"), f.getPath("backup"))))
+// restoreAgain renames the stopped cluster's directory to "lost", and starts the restore of sources in its place.
+func (f *fixture) restoreAgain(sources ...string) *localcluster.Cluster {
+	require.NoError(f.t, os.Rename(f.getPath(f.clusterDirectory), f.getPath("lost")))
+	f.restoreArguments = append([]string{"--previous-cluster", "lost"}, sources...)
 	return f.startRestoredCluster(1)
 }
 
@@ -48,15 +49,14 @@ func TestBackupContinuesAndRestoresAfterEverySegmentIsLost(t *testing.T) {
 	enrollment := f.runCommand("patient", "enroll", "late.json")
 	require.GreaterOrEqual(t, f.runCommand("backup", "new-backup")["position"], enrollment["position"])
 	require.NoError(t, cluster.StopNodes())
-	f.runCommand("backup", "extend", "new-backup", "restored/nodes/ledger-0")
 	f.runCommand("backup", "verify", "new-backup")
 
-	f.restoreAgain()
+	f.restoreAgain("new-backup", "lost/nodes/ledger-0")
 	f.runCommand("patient", "audit", "--patient", enrollment["patient_id"].(string))
 	f.waitForOutput(true, " leader ", "member", "list")
 }
 
-func TestSurvivorsThatLackDifferentSegmentsGiveACompleteBackup(t *testing.T) {
+func TestSurvivorsThatLackDifferentSegmentsRestoreAllHistory(t *testing.T) {
 	f := extractFixture(t, version2Archive)
 	cluster := f.startRestoredCluster(3)
 	for _, name := range []string{"ledger-0", "ledger-1"} {
@@ -65,21 +65,11 @@ func TestSurvivorsThatLackDifferentSegmentsGiveACompleteBackup(t *testing.T) {
 	require.NoError(t, cluster.StopNodes())
 	f.deleteSegments("ledger-0", "0-7")
 	f.deleteSegments("ledger-1", "89a-f")
-	require.Positive(t, f.runCommand("backup", "extend", "new-backup", "restored/nodes/ledger-0")["lost_segment_count"])
-	extended := f.runCommand("backup", "extend", "new-backup", "restored/nodes/ledger-1")
-	require.EqualValues(t, 0, extended["lost_segment_count"])
-	require.EqualValues(t, 0, extended["lost_model_count"])
-
-	f.restoreAgain()
+	f.restoreAgain("lost/nodes/ledger-0", "lost/nodes/ledger-1")
+	require.EqualValues(t, 0, f.restored["lost_segment_count"])
+	require.EqualValues(t, 0, f.restored["lost_model_count"])
 	f.waitForOutput(true, "", "status")
 	f.requireVersion2Studies()
-}
-
-func TestExtendedBackupOfTheReleaseHasANewFormatVersion(t *testing.T) {
-	f := extractFixture(t, version2Archive)
-	f.startStoredBucket()
-	f.runCommand("backup", "extend", "backup", "cluster/nodes/ledger-0")
-	require.Contains(t, string(f.readFile(f.getPath("backup/manifest.json"))), "{\n  \"format_version\": 2,")
 }
 
 // truncateBackup turns the release's backup into one that was made at position.
@@ -101,13 +91,14 @@ func TestRestoreFromASnapshotKeepsTheHistoryBeforeTheGap(t *testing.T) {
 	// The backup ends within the first segment of each kind, and the survivor has no segment.
 	f.truncateBackup(100)
 	require.NoError(t, os.RemoveAll(f.getPath("cluster/nodes/ledger-0/data/state/segments")))
-	require.Positive(t, f.runCommand("backup", "extend", "backup", "cluster/nodes/ledger-0")["lost_segment_count"])
+	f.restoreArguments = []string{"cluster/nodes/ledger-0", "backup"}
 	cluster := f.startRestoredCluster(1)
+	require.Positive(t, f.restored["lost_segment_count"])
 	f.requireRecordedOutputs("online/model-long-*", 3)
 
 	f.runCommand("backup", "new-backup")
 	require.NoError(t, cluster.StopNodes())
-	f.restoreAgain()
+	f.restoreAgain("new-backup")
 	f.requireRecordedOutputs("online/model-long-*", 3)
 }
 
@@ -127,10 +118,9 @@ func TestSnapshotGetsEvictedSegmentsAndItsLostOneFromTheBucket(t *testing.T) {
 	// Only the snapshot has the key of this model's object.
 	modelHash := fmt.Sprintf("%x", sha256.Sum256(f.readFile(f.getPath("models/long-1.safetensors"))))
 	require.NoError(t, errors.Join(os.Remove(f.listPaths("new-backup/models/*/" + modelHash)[0]), jsonfile.WriteValue(f.getPath("object-store.json"), bucket.Settings, 0o600)))
-	extended := f.runCommand("backup", "extend", "new-backup", "object-store.json")
-	require.EqualValues(t, 0, extended["lost_segment_count"])
-	require.EqualValues(t, 0, extended["lost_model_count"])
-	f.restoreAgain()
+	f.restoreAgain("new-backup", "object-store.json")
+	require.EqualValues(t, 0, f.restored["lost_segment_count"])
+	require.EqualValues(t, 0, f.restored["lost_model_count"])
 	f.waitForOutput(true, "", "status")
 	f.requireVersion2Studies()
 }

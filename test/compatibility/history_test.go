@@ -185,7 +185,8 @@ func TestBucketEndsUpEncryptedAndABackupHasItsKeys(t *testing.T) {
 	}
 	require.Greater(t, deletedCount, evictedModelCount)
 	require.NoError(t, jsonfile.WriteValue(f.getPath("object-store.json"), bucket.Settings, 0o600))
-	require.EqualValues(t, 0, f.runCommand("backup", "extend", "backup", "object-store.json")["lost_model_count"])
+	f.restoreArguments = []string{"backup", "object-store.json"}
 	f.startRestoredCluster(1)
+	require.EqualValues(t, 0, f.restored["lost_model_count"])
 	f.requireVersion2Studies()
 }

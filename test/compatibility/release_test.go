@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
 
@@ -118,7 +119,8 @@ func TestReleasedBackupRestores(t *testing.T) {
 	f.startRestoredCluster(1)
 
 	f.requireRecordedOutputs("online/model-*", modelCount)
-	f.requireRecordedOutputs("online/study-*", 2)
+	f.requireRecordedOutputs("online/study-*", 2, keysChangedByRestore...)
+	clustertest.ReopenRestoredCluster(t, f.getPath(f.clusterDirectory))
 	expected := []any{map[string]any{"state": "suspended", "contribution_count": 5.0, "earned": 12.0}}
 	requireSameValues(t, expected, f.runCommand("patient", "audit", "p256.json")["mandates"], "mandates")
 	require.EqualValues(t, 6, f.runCommand("patient", "grant", "p256.json", fedAdamStudy, "--yes")["mandate_index"])

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
 
@@ -26,7 +27,11 @@ const (
 )
 
 func TestVersion2DocumentsVerifyOffline(t *testing.T) {
-	f := extractFixture(t, version2Archive)
+	checkDocumentsVerifyOffline(t, version2Archive)
+}
+
+func checkDocumentsVerifyOffline(t *testing.T, archiveName string) {
+	f := extractFixture(t, archiveName)
 	f.requireRecordedOutputs("offline/*", 13)
 	f.verifyExport("documents/ledger.export")
 }
@@ -54,12 +59,20 @@ func (f *fixture) startStoredBucket() *objectstoretest.Bucket {
 
 func (f *fixture) requireVersion2Studies() {
 	f.requireRecordedOutputs("online/model-*", version2ModelCount)
-	f.requireRecordedOutputs("online/study-*", version2StudyCount, "diagnostics")
+	ignoredKeys := []string{"diagnostics"}
+	if f.restored != nil {
+		ignoredKeys = append(ignoredKeys, keysChangedByRestore...)
+	}
+	f.requireRecordedOutputs("online/study-*", version2StudyCount, ignoredKeys...)
 	f.requireRecordedOutputs("online/results.json", 1)
 }
 
 func TestVersion2NodeDirectoriesAndBucketServeAndTrain(t *testing.T) {
-	f := extractFixture(t, version2Archive)
+	checkNodeDirectoriesAndBucketServeAndTrain(t, version2Archive)
+}
+
+func checkNodeDirectoriesAndBucketServeAndTrain(t *testing.T, archiveName string) {
+	f := extractFixture(t, archiveName)
 	f.startStoredBucket()
 	cluster := releasetest.StartStoredCluster(t, f.directory)
 	require.Empty(t, f.listPaths("cluster/nodes/*/data/quarantine"))
@@ -100,10 +113,13 @@ func (f *fixture) trainPrivateVersion() {
 	require.Eventually(f.t, func() bool { return countContributions() > storedCount }, time.Minute, 200*time.Millisecond)
 }
 
-func TestVersion2BackupRestores(t *testing.T) {
-	f := extractFixture(t, version2Archive)
+func TestVersion2BackupRestores(t *testing.T) { checkBackupRestores(t, version2Archive) }
+
+func checkBackupRestores(t *testing.T, archiveName string) {
+	f := extractFixture(t, archiveName)
 	f.startRestoredCluster(1)
 	f.requireVersion2Studies()
+	clustertest.ReopenRestoredCluster(t, f.getPath(f.clusterDirectory))
 	f.runCommand("patient", "grant", "p256.json", privateStudy, "--yes")
 	f.runCommand("ledger", "export", "-o", "restored.export")
 	f.runCommand("verify", "restored.export")

@@ -23,13 +23,27 @@ func TestPendingRevocations(t *testing.T) {
 		})
 	}
 	runTest("patient", "default_expiry", checkDefaultExpiry)
-	runTest("patient", "empty_file_with_a_signed_write", checkEmptyFileWithSignedWrite)
+	runTest("patient", "empty_file_of_a_request_in_memory", func(t *testing.T, r *runner) {
+		r.runSteps("grant alpha", "network offline", "revoke alpha", "network online")
+		require.NoError(t, os.Truncate(r.listRevocationFiles()[0], 0))
+		r.runSteps("grant beta", "expect_training beta", "expect_active beta")
+		require.Empty(t, r.listRevocationFiles())
+	})
+	for _, kind := range []string{"patient", "linked"} {
+		runTest(kind, "truncated_file", func(t *testing.T, r *runner) {
+			r.runSteps("grant alpha", "grant beta", "network offline", "revoke alpha")
+			require.NoError(t, os.Truncate(r.listRevocationFiles()[0], 20))
+			r.runSteps("restart", "network online", "resend", "expect_active beta", "expect_training beta")
+		})
+	}
+	runTest("patient", "empty_answered_file", checkEmptyAnsweredFile)
+	runTest("patient", "device_removal", checkDeviceRemoval)
 	runTest("patient", "empty_file", checkEmptyFile)
-	runTest("patient", "replaced_during_its_call", checkReplacementDuringCall)
-	runTest("linked", "replaced_during_its_call", checkReplacementDuringCall)
-	runTest("patient", "replaced_beside_a_held_lock", func(t *testing.T, r *runner) {
+	runTest("patient", "repeated_during_its_call", checkRepetitionDuringCall)
+	runTest("linked", "repeated_during_its_call", checkRepetitionDuringCall)
+	runTest("patient", "repeated_beside_a_held_lock", func(t *testing.T, r *runner) {
 		r.runSteps("storage locked")
-		checkReplacementDuringCall(t, r)
+		checkRepetitionDuringCall(t, r)
 	})
 	runTest("linked", "finished_beside_a_held_lock", func(t *testing.T, r *runner) {
 		r.runSteps("other_grant alpha", "storage locked", "revoke all", "other_grant beta", "restart", "expect_pending no", "resend", "expect_active beta")
@@ -65,18 +79,11 @@ func checkDefaultExpiry(t *testing.T, r *runner) {
 	path := r.listRevocationFiles()[0]
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	// An earlier release resends the signed write, and leaves the file.
+	// A crash after the answer is stored leaves the pending file.
 	r.runSteps("grant alpha")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	requireExpiry(1, 0)
 	requireExpiry(-1, 0)
-}
-
-func checkEmptyFileWithSignedWrite(t *testing.T, r *runner) {
-	r.runSteps("grant alpha", "network offline", "revoke alpha", "network online")
-	require.NoError(t, os.Truncate(r.listRevocationFiles()[0], 0))
-	r.runSteps("restart", "grant beta", "expect_training beta", "resend", "expect_active beta")
-	require.Empty(t, r.listRevocationFiles())
 }
 
 func checkEmptyFile(t *testing.T, r *runner) {
@@ -88,14 +95,53 @@ func checkEmptyFile(t *testing.T, r *runner) {
 	require.Empty(t, r.listRevocationFiles())
 }
 
-func checkReplacementDuringCall(t *testing.T, r *runner) {
+func checkEmptyAnsweredFile(t *testing.T, r *runner) {
+	r.runSteps("grant alpha", "grant beta", "revoke alpha")
+	name := r.patient.GetState().RevocationRequests[0].Nonce.String() + ".json"
+	answeredPath := filepath.Join(r.path+".revocations", "answered", name)
+	require.NoError(t, os.Truncate(answeredPath, 0))
+	r.runSteps("restart")
+	require.Positive(t, r.patient.GetState().RevocationRequests[0].Answer.Position)
+
+	require.NoError(t, os.Truncate(filepath.Join(r.path+".revocations", "copies", name), 0))
+	r.runSteps("restart")
+	require.ErrorContains(t, r.runParticipant("beta"), answeredPath+" is damaged")
+	r.runSteps("revoke all")
+	require.NoFileExists(t, answeredPath)
+}
+
+func checkRepetitionDuringCall(t *testing.T, r *runner) {
 	r.runSteps("other_grant alpha", "network offline")
 	retryingClient := r.client
 	defer retryingClient.Close()
-	replaceAndGrant := sync.OnceFunc(func() {
+	repeatAndGrant := sync.OnceFunc(func() {
 		r.startClient()
 		r.runSteps("network online", "revoke all", "other_grant beta")
 	})
-	require.NoError(t, r.callRevoke(r.ctx, "all", client.Observe(func(client.Attempt) { replaceAndGrant() })))
+	require.NoError(t, r.callRevoke(r.ctx, "all", client.Observe(func(client.Attempt) { repeatAndGrant() })))
 	r.runSteps("expect_active beta")
+}
+
+func checkDeviceRemoval(t *testing.T, r *runner) {
+	tablet, err := protocol.GenerateKey(protocol.P256)
+	require.NoError(t, err)
+	_, err = r.patient.LinkDevice(r.ctx, tablet.PublicKey())
+	require.NoError(t, err)
+	require.EqualValues(t, tablet.PublicKey(), r.getAudit().GetDevices()[0].GetPublicKey())
+	request := r.newGrantRequest(r.known, "alpha")
+	request.DeviceKeys = append(request.DeviceKeys, tablet.PublicKey())
+	_, err = r.patient.Grant(r.ctx, request)
+	require.NoError(t, err)
+	grant := r.patient.ListMandates()[0].Grant
+	earlier, err := protocol.RemoveValidity(grant).Marshal()
+	require.NoError(t, err)
+	require.True(t, r.keys.PatientKey.PublicKey().Verify(earlier, r.patient.GetState().Studies[0].Grant.GetEarlierFormatSignature()))
+
+	r.runSteps("grant beta", "network offline")
+	_, err = r.patient.RemoveDevice(r.ctx, tablet.PublicKey(), client.MaxAttempts(1))
+	require.ErrorAs(t, err, new(*client.UnavailableError))
+	r.runSteps("restart", "expect_training beta", "expect_active alpha beta", "network online")
+	_, err = r.patient.Grant(r.ctx, request)
+	require.ErrorContains(t, err, "has removed the device")
+	r.runSteps("expect_active beta", "restart", "expect_training beta", "grant alpha", "expect_training alpha beta")
 }

@@ -1,5 +1,6 @@
 // Package decisions has the scenarios in which every client must keep the order of a patient's grants and revocations.
-// The Go library, the Python library and the portal each run scenarios.json.
+// The Go library, the Python library and the portal each run those of scenarios.json, and those that generator.go derives
+// from seeds. FEDFENCE_DECISION_SEEDS=FIRST-LAST selects other seeds.
 //
 // A scenario starts with a newly enrolled patient, the studies alpha and beta, and an online client. A "patient" client
 // holds the patient's key, and a "linked" one only a device key. The patient also has another device with a key, which
@@ -29,9 +30,14 @@
 package decisions
 
 import (
+	"cmp"
 	_ "embed" // For scenarios.json.
 	"encoding/json"
+	"fmt"
+	"os"
 )
+
+const defaultSeeds = "1-10"
 
 //go:embed scenarios.json
 var scenariosJSON []byte
@@ -43,8 +49,16 @@ type Scenario struct {
 	Steps   []string `json:"steps"`
 }
 
-// LoadScenarios returns the content of scenarios.json.
+// LoadScenarios returns the content of scenarios.json, followed by the generated scenarios.
 func LoadScenarios() (scenarios []Scenario, err error) {
+	var firstSeed, lastSeed uint64
+	seeds := cmp.Or(os.Getenv("FEDFENCE_DECISION_SEEDS"), defaultSeeds)
+	if _, err := fmt.Sscanf(seeds, "%d-%d", &firstSeed, &lastSeed); err != nil {
+		return nil, fmt.Errorf("FEDFENCE_DECISION_SEEDS is %q, expected FIRST-LAST: %w", seeds, err)
+	}
 	err = json.Unmarshal(scenariosJSON, &scenarios)
+	for seed := firstSeed; seed <= lastSeed; seed++ {
+		scenarios = append(scenarios, generateScenario(seed, "patient"), generateScenario(seed, "linked"))
+	}
 	return scenarios, err
 }

@@ -45,7 +45,9 @@ func (e *exchange) startRestoredCopy() *exchange {
 	nodes, err := provision.PlanNodes(1, 1, clustertest.NewPortPool(e.T).ReserveAddress)
 	require.NoError(e.T, err)
 	clustertest.RequireOutput(e.T, directory, "restore", backup, "--ledger-address", nodes[0].Address, "--aggregator-address", nodes[1].Address+","+nodes[1].PeerAddress)
-	return startExchange(e.T, directory)
+	restored := startExchange(e.T, directory)
+	clustertest.ReopenRestoredCluster(e.T, directory)
+	return restored
 }
 
 func (e *exchange) createStudies(names ...string) {

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -67,20 +67,32 @@ func main() {
 type localOptions struct {
 	*options
 	program, releasedProgram, objectStorePath, filter string
-	passCount                                         int
+	gatewayCount, passCount, shardIndex, shardCount   int
+	siteRoundTrip                                     time.Duration
+	endsWithRestore                                   bool
 }
 
 func (o *options) newLocalCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start clusters on this machine, and inject every kind of fault", Args: cobra.NoArgs}
 	local := localOptions{options: o}
 	cmd.Flags().StringVar(&local.program, "fedfence", "", "`path` of the fedfence binary (default: build it from this module)")
-	cmd.Flags().StringVar(&local.releasedProgram, "upgrade-from", "", "`path` of release 1f132b5: start it, and upgrade under load and faults")
+	cmd.Flags().StringVar(&local.releasedProgram, "upgrade-from", "", "`path` of release 1716145b: start it, without a log archive and a witness, and upgrade under load and faults")
 	cmd.Flags().StringVar(&local.objectStorePath, "object-store", "", "`path` of an object-store.json that names an empty bucket, for a single run")
 	ledgerCounts := cmd.Flags().IntSlice("ledgers", []int{3, 5}, "replica `counts`")
 	seeds := cmd.Flags().UintSlice("seeds", []uint{1}, "`seeds` of the fault schedule and the clients; one run for each seed and replica count")
 	cmd.Flags().IntVar(&local.passCount, "passes", 1, "how often each fault is injected in a run")
-	cmd.Flags().StringVar(&local.filter, "faults", "", "inject only the faults whose names contain this `text`")
+	cmd.Flags().StringVar(&local.filter, "faults", "", "inject only the faults whose names match this regular `expression`")
+	cmd.Flags().IntVar(&local.gatewayCount, "gateways", 1, "`count` of gateways; above 3, writes avoid the voters")
+	cmd.Flags().IntVar(&local.shardCount, "shard-count", 1, "`count` of runs that divide the faults among them")
+	cmd.Flags().IntVar(&local.shardIndex, "shard-index", 0, "`index` of this run, below --shard-count")
+	cmd.Flags().DurationVar(&local.siteRoundTrip, "site-round-trip", 0, "divide the nodes among three sites, with this round trip between them")
+	cmd.Flags().BoolVar(&local.endsWithRestore, "restore", false, "end with the loss of every ledger disk and a restore, instead of the revocation of nodes")
+	cmd.MarkFlagsMutuallyExclusive("upgrade-from", "restore")
+	cmd.MarkFlagsMutuallyExclusive("upgrade-from", "site-round-trip")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if local.shardIndex < 0 || local.shardIndex >= local.shardCount {
+			return fmt.Errorf("--shard-index is %d, expected 0 to %d", local.shardIndex, local.shardCount-1)
+		}
 		ctx := cmd.Context()
 		if local.program == "" {
 			directory, err := os.MkdirTemp("", "promisecheck-build-")
@@ -105,13 +117,23 @@ func (o *options) newLocalCommand() *cobra.Command {
 }
 
 func (o localOptions) recordRun(ctx context.Context, t *trace.Trace, directory string, ledgerCount int, seed uint64) (err error) {
+	schedule := faults.Schedule{Seed: seed, PassCount: o.passCount, ShardIndex: o.shardIndex, ShardCount: o.shardCount, EndsWithRestore: o.endsWithRestore}
+	if schedule.Filter, err = regexp.Compile(o.filter); err != nil {
+		return fmt.Errorf("--faults: %w", err)
+	}
 	var cluster *faults.Cluster
+	clusterOptions := faults.Options{Program: cmp.Or(o.releasedProgram, o.program), Directory: directory, LedgerCount: ledgerCount, GatewayCount: o.gatewayCount, SiteRoundTrip: o.siteRoundTrip}
 	load := workload.Options{ClusterDirectory: directory, PatientCount: o.patientCount, Seed: seed, CreatesSegments: true}
 	if o.releasedProgram != "" {
 		load.UpgradeCluster = func() error { return cluster.UpgradeNodes(ctx, o.program, seed) }
+	} else {
+		clusterOptions.HasWitness = true
+		if clusterOptions.ArchiveDirectory, err = filepath.Abs(directory + "-archive"); err != nil {
+			return err
+		}
 	}
 	t.HasFaultSchedule = true
-	if cluster, err = faults.StartCluster(ctx, t, cmp.Or(o.releasedProgram, o.program), directory, ledgerCount, 1); err != nil {
+	if cluster, err = faults.StartCluster(ctx, t, clusterOptions); err != nil {
 		return err
 	}
 	defer cluster.KillNodesAndCheckLogs()
@@ -121,7 +143,7 @@ func (o localOptions) recordRun(ctx context.Context, t *trace.Trace, directory s
 		}
 	}
 	return workload.ApplyLoad(ctx, t, load, func(setPeak func(bool)) error {
-		return cluster.InjectFaults(ctx, seed, o.passCount, o.filter, setPeak)
+		return cluster.InjectFaults(ctx, schedule, setPeak)
 	})
 }
 
@@ -136,7 +158,7 @@ func (o *options) newRemoteCommand() *cobra.Command {
 	clockTolerance := cmd.Flags().Duration("clock-tolerance", 100*time.Millisecond, "bound on the offset between this machine's clock and the servers'")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return o.recordAndCheck("remote", func(t *trace.Trace, _ string) error {
-			t.ClockTolerance, t.Disruptions = *clockTolerance, []trace.Disruption{{End: math.MaxInt64, MaxGainedTurnCount: math.MaxInt}}
+			t.ClockTolerance = *clockTolerance
 			load := workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed, CreatesSegments: true}
 			return workload.ApplyLoad(cmd.Context(), t, load, func(setPeak func(bool)) error {
 				fmt.Fprintln(os.Stderr, "load started")

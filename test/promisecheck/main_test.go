@@ -18,6 +18,7 @@ import (
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/faults"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/rules"
@@ -30,9 +31,7 @@ const privateStudyID, managedStudyID, criteriaStudyID, decayingStudyID = 4, 6, 7
 // recordTrace saves a short run of a real cluster without faults.
 func recordTrace(t *testing.T) (path string) {
 	directory, recorded := t.TempDir(), trace.New()
-	program, err := buildProgram(t.Context(), directory)
-	require.NoError(t, err)
-	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3, 0)
+	cluster, err := faults.StartCluster(t.Context(), recorded, faults.Options{Program: clustertest.BuildBinary(t), Directory: filepath.Join(directory, "cluster"), LedgerCount: 3})
 	require.NoError(t, err)
 	defer cluster.KillNodesAndCheckLogs()
 	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100, MaxConcurrency: 16}
@@ -157,19 +156,27 @@ func (a alteration) replacePrivateModels(change float32) {
 	}
 }
 
-func (a alteration) selectOnePatientRepeatedly() {
-	// In the managed study, an amendment would replace the cohort size that is set below.
-	selected := *findLastElement(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded && c.Study == 1 })
-	others := slices.DeleteFunc(slices.Clone(a.CheckIns), func(c trace.CheckIn) bool { return c.Study != selected.Study })
-	for i := range others {
-		others[i].Outcome, others[i].RefusalCode = trace.Refused, protocol.CodeNotDue
+// setLevels makes every round contended and without a shortage, with a level that rises by turnCount per round.
+func (a alteration) setLevels(turnCount int64) {
+	for _, record := range a.Log {
+		open := record.GetCommand().GetOpenRound()
+		if plan := open.GetPlan(); plan != nil {
+			plan.Level, plan.MinTurnCount, plan.CoveredCount, plan.HasShortage = turnCount*int64(open.GetRound())<<30, 2, math.MaxUint32, false
+		}
 	}
-	a.CheckIns = nil
-	for range 4 {
-		selected.Task.Round++
-		a.CheckIns = append(append(a.CheckIns, selected), others...)
-	}
-	a.Studies[selected.Study-1].Config.CohortSize = 3
+}
+
+// moveVacancyTurnIntoWindow keeps one selection, of a patient beyond the limit, in the middle of a round with a shortage and a long window.
+func (a alteration) moveVacancyTurnIntoWindow() {
+	a.setLevels(0)
+	checkIn := *findLastElement(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded && c.Study == 1 })
+	record := findLastElement(a.t, a.Log, func(r trace.LogRecord) bool {
+		return r.GetCommand().GetOpenRound().GetStudyId() == 1 && r.GetCommand().GetOpenRound().GetRound() == checkIn.Task.Round
+	})
+	plan := record.GetCommand().GetOpenRound().GetPlan()
+	plan.HasShortage, plan.HasLongWindow = true, true
+	checkIn.Reply = time.UnixMilli(record.GetTimeMs() + int64(a.Studies[0].GetConfig().GetDurationMs())/2).Sub(a.Start)
+	a.CheckIns = []trace.CheckIn{checkIn}
 }
 
 func (a alteration) isolateServer(server string) {
@@ -204,7 +211,7 @@ var alterations = map[string]func(a alteration){
 	"progress/publishes-during-fault": func(a alteration) {
 		a.Faults = []trace.Fault{{End: time.Hour, RequiresVersions: true}}
 	},
-	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
+	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, a.Writes[0].Start+time.Minute },
 	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
 	"P4/no-device-without-majority": func(a alteration) { a.isolateServer(a.findCheckIn().Server) },
 	"P4/fresh-view": func(a alteration) {
@@ -268,7 +275,18 @@ var alterations = map[string]func(a alteration){
 		a.StopChecks = []trace.StopCheck{{ReplicaCount: 3, RemainingCount: 1, IsSafe: true}}
 	},
 	"credentials/revoked-is-refused": func(a alteration) { a.RevokedCalls[0].Outcome = trace.Succeeded },
-	"appointments/lead":              alteration.selectOnePatientRepeatedly,
+	"appointments/lead":              func(a alteration) { a.setLevels(0) },
+	"appointments/not-due": func(a alteration) {
+		a.setLevels(1000)
+		for i := range a.CheckIns {
+			a.CheckIns[i].Outcome, a.CheckIns[i].RefusalCode = trace.Refused, protocol.CodeNotDue
+		}
+	},
+	"appointments/shortage": func(a alteration) {
+		open := findLastElement(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetOpenRound().GetStudyId() == 1 }).GetCommand().GetOpenRound()
+		open.Plan.HasShortage = !open.GetPlan().GetHasShortage()
+	},
+	"appointments/turn-counts": func(a alteration) { a.findPublish().TurnUpdate.Selected = nil },
 	"credentials/no-round-without-owner": func(a alteration) {
 		a.Log = slices.DeleteFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetRegisterCredential() != nil })
 	},
@@ -290,6 +308,7 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	all := maps.Clone(alterations)
 	maps.Copy(all, managementAlterations)
 	maps.Copy(all, securityAlterations)
+	maps.Copy(all, durabilityAlterations)
 	for rule, alter := range all {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
@@ -298,6 +317,9 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	}
 	t.Run("P4/write-completes with a wait for a connection", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P4/write-completes", func(a alteration) { a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute }))
+	})
+	t.Run("appointments/lead with a vacancy turn within a long window", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "appointments/lead", alteration.moveVacancyTurnIntoWindow))
 	})
 	t.Run("P6/noise-scale with another divisor than the estimate", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P6/noise-scale", func(a alteration) { a.findEstimatedPublish().ContributorEstimate.Value /= 2 }))

@@ -6,12 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 )
 
 var jitterSeedCount = flag.Uint64("jitter-seed-count", 12, "number of seeds of TestEveryCohortFillsInTheFirstHalfOfItsRound")
 
-// The tests of package schedule model quota and the exchange of bookings. This one runs the production code for both.
+// The tests of package schedule model quota and the ledger. This one runs the production code for both.
 func TestEveryCohortFillsInTheFirstHalfOfItsRound(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	// The first seeds showed causes in journal/bugs/short-cohorts-in-random-workloads.md.
 	for _, o := range []options{{jitterSeed: 45}, {jitterSeed: 86}, {seed: 231, jitterSeed: 231}} {
 		runCohortTests(t, o)

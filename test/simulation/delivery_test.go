@@ -47,7 +47,7 @@ func TestUpdatesOfOneMandateAtSeveralAggregatorsCountOnce(t *testing.T) {
 				acceptedCount := 0
 				for j := range e.updates[key] {
 					upload := e.updates[key][(i+j)%len(e.updates[key])]
-					if refusal := p.aggregator.HandleUpload(upload.Append(nil)); refusal == nil {
+					if refusal := p.runUpload(upload); refusal == nil {
 						acceptedUploads[upload], acceptedCount = true, acceptedCount+1
 					} else {
 						require.Equal(t, protocol.CodeConflictingUpdate, refusal.Code)

@@ -47,14 +47,12 @@ func TestCoordinatorWithARoundTripOf100MsFillsEveryCohort(t *testing.T) {
 	require.Zero(t, shortCohortCount)
 }
 
-// This is an expected failure: it is skipped while journal/bugs/distant-coordinator-aborts-rounds.md is open.
-func TestKnownBugDistantCoordinatorAbortsRoundsOrShortensCohorts(t *testing.T) {
+func TestStudyLeavesACoordinatorBeyondTheSupportedRoundTrip(t *testing.T) {
 	for roundTripTime, routesToCoordinator := range map[time.Duration]bool{700 * time.Millisecond: false, 1100 * time.Millisecond: true} {
 		t.Run(roundTripTime.String(), func(t *testing.T) {
-			if abortedCount, shortCohortCount := runDistantCoordinator(t, roundTripTime, routesToCoordinator); abortedCount+shortCohortCount > 0 {
-				t.Skipf("expected failure: of %d rounds, %d were aborted and %d had a short cohort", distantRoundCount, abortedCount, shortCohortCount)
-			}
-			t.Log("every round had a full cohort: update distant-coordinator-aborts-rounds.md")
+			abortedCount, shortCohortCount := runDistantCoordinator(t, roundTripTime, routesToCoordinator)
+			require.Zero(t, abortedCount)
+			require.Zero(t, shortCohortCount)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -9,14 +10,10 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
-)
-
-const (
-	commitTimeout = 2 * time.Second
-	quotaTimeout  = 300 * time.Millisecond
 )
 
 // step names a point in a round at which a scenario can intervene.
@@ -41,6 +38,11 @@ func (p *process) reachStep(ctx context.Context, studyID uint32, s step) {
 	}
 }
 
+// addRoundTrips lengthens a timeout of the simulated transport, which has no progress reports, by count of the longest round trip.
+func (p *process) addRoundTrips(timeout time.Duration, count int) time.Duration {
+	return timeout + time.Duration(count)*p.coordinator.GetTimeouts().RoundTrip
+}
+
 func (p *process) ReadClock() time.Time { return time.Unix(1, 0).Add(p.GetElapsedTime()) }
 
 func (*process) VerifySignature(protocol.SignedMessage) bool { return true }
@@ -57,7 +59,7 @@ func (p *process) CommitCommand(ctx context.Context, command *fedfencev1.Command
 		p.reachStep(ctx, kind.AbortRound.GetStudyId(), stepAbortRound)
 	}
 	command.RequestId, command.Actor = p.newRequestID(), p.name
-	replica := p.getReplica()
+	replica, commitTimeout := p.getReplica(), p.coordinator.GetTimeouts().GetLedgerTimeout()
 	results, err := callNode(ctx, p, replica.Name, commitTimeout, func(reply func([]*fedfencev1.Result)) {
 		p.ScheduleAction(commitTimeout, replica.ProposeCommands([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
 			if command.GetPublish() == nil || !p.losesPublishReplies {
@@ -74,7 +76,7 @@ func (p *process) CommitCommand(ctx context.Context, command *fedfencev1.Command
 
 func (p *process) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
 	p.reachStep(ctx, request.GetStudyId(), stepHold)
-	response, err := p.submitRequest(ctx, commitTimeout, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
+	response, err := p.submitRequest(ctx, p.coordinator.GetTimeouts().GetLedgerTimeout(), &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
 	return response.GetHold(), err
 }
 
@@ -83,19 +85,23 @@ func (p *process) FetchParentModel(ctx context.Context, round *fedfencev1.Round)
 		p.reachStep(ctx, round.GetStudyId(), stepFetchModel)
 	}
 	replica := p.getReplica()
-	return callNode(ctx, p, replica.Name, heartbeatTimeout, func(reply func([]byte)) {
-		if isAnswering(replica) {
+	var handleRequest func(reply func([]byte))
+	handleRequest = func(reply func([]byte)) {
+		if replica.IsPaused() { // The request waits in the socket.
+			p.ScheduleAction(10*time.Millisecond, func() { handleRequest(reply) })
+		} else if isAnswering(replica) {
 			if model, _, err := p.stores[replica].ReadModel(context.Background(), round.GetStudyId(), round.GetParentVersion()); err == nil {
 				reply(model)
 			}
 		}
-	})
+	}
+	return callNode(ctx, p, replica.Name, p.addRoundTrips(heartbeatTimeout, 2), handleRequest)
 }
 
 func (p *process) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
 	p.reachStep(ctx, request.GetStudyId(), stepStageModel)
 	var holders []*fedfencev1.ModelHolder
-	err := p.awaitCallback(ctx, heartbeatTimeout, func(finish func()) {
+	err := p.awaitCallback(ctx, p.addRoundTrips(heartbeatTimeout, 2), func(finish func()) {
 		for _, replica := range p.Replicas {
 			sendRequest(p, replica.Name, func(reply func(*fedfencev1.ModelHolder)) {
 				if isAnswering(replica) && request.GetStudyId() != p.brokenStudy && request.GetStudyId() != p.unstagedStudy &&
@@ -165,18 +171,21 @@ func (p *process) CollectShares(ctx context.Context, calls []coordinator.Collect
 
 func (p *process) ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage {
 	var names []string
+	var timeouts []time.Duration
 	for _, peer := range peers {
-		names = append(names, peer.Name)
+		names, timeouts = append(names, peer.Name), append(timeouts, p.links.GetTimeouts(peer.Name).GetRecountTimeout())
 	}
-	usages := callPeers(ctx, p, names, slices.Repeat([]time.Duration{quotaTimeout}, len(names)), func(_ int, peer *process) *fedfencev1.QuotaUsage {
+	usages := callPeers(ctx, p, names, timeouts, func(_ int, peer *process) *fedfencev1.QuotaUsage {
 		return peer.aggregator.ReturnQuota(request).GetUsage()
 	})
 	return slices.DeleteFunc(usages, func(usage *fedfencev1.QuotaUsage) bool { return usage == nil })
 }
 
+func (p *process) StartTask(task func(context.Context)) { p.spawnTask(task) }
+
 func (p *process) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	name := p.view.GetStudy(request.GetStudyId()).GetCoordinator()
-	response, err := callNode(ctx, p, name, 2*quotaTimeout, func(reply func(*fedfencev1.RequestQuotaResponse)) {
+	response, err := callNode(ctx, p, name, p.coordinator.GetTimeouts().GetQuotaTimeout(), func(reply func(*fedfencev1.RequestQuotaResponse)) {
 		peer := p.findProcess(name)
 		peer.spawnTask(func(ctx context.Context) {
 			response, _ := peer.coordinator.GrantQuota(ctx, request)
@@ -189,19 +198,56 @@ func (p *process) RequestQuota(ctx context.Context, request *fedfencev1.RequestQ
 	return response, nil
 }
 
-func (p *process) runBookingSync(ctx context.Context) {
-	for intervalMs := int64(0); p.suspendTask(ctx, time.Duration(intervalMs)*time.Millisecond); {
-		var calls []round.PushCall
-		calls, intervalMs = p.bookingSync.StartCalls()
-		for _, call := range calls {
-			p.spawnTask(func(ctx context.Context) {
-				response, _ := callNode(ctx, p, call.Peer.Name, quotaTimeout, func(reply func(*fedfencev1.PushBookingsResponse)) {
-					response, err := p.findProcess(call.Peer.Name).bookingSync.ReceiveBookings(call.Request)
-					p.checkNoError(err)
-					reply(response)
-				})
-				p.bookingSync.FinishCall(call, response)
-			})
+// WaitForSignal polls, because a coroutine must not block on a channel.
+func (p *process) WaitForSignal(signal <-chan struct{}, timeout time.Duration) bool {
+	pollInterval := 3 * time.Millisecond
+	if len(p.sites) > 0 {
+		pollInterval += p.coordinator.GetTimeouts().RoundTrip / 4
+	}
+	for ctx, deadline := p.taskContext, p.GetElapsedTime()+timeout; p.GetElapsedTime() < deadline && p.suspendTask(ctx, pollInterval); {
+		select {
+		case <-signal:
+			return true
+		default:
 		}
 	}
+	return false
+}
+
+func (p *process) RequestQuorumRead() {
+	p.isReadRequested = true
+	p.ScheduleAction(0, p.startHeartbeat)
+}
+
+func (p *process) SendBatch(peer view.Peer, batch mirror.Batch, _ *node.LinkCall, silenceTimeout time.Duration) (*fedfencev1.MirrorReply, error) {
+	payloads := slices.Concat(batch.PayloadParts...)
+	reply := callPeers(p.taskContext, p, []string{peer.Name}, []time.Duration{silenceTimeout}, func(_ int, receiver *process) *fedfencev1.MirrorReply {
+		reply, err := receiver.aggregator.GetReplicator().ReceiveBatch(p.name, batch.Message, bytes.NewReader(payloads))
+		p.checkNoError(err)
+		return reply
+	})[0]
+	if reply == nil {
+		return nil, errTimeout
+	}
+	return reply, nil
+}
+
+func (p *process) runAdoption(ctx context.Context) {
+	for p.suspendTask(ctx, mirror.StepInterval) {
+		p.aggregator.GetReplicator().RunAdoptionStep()
+	}
+}
+
+func (p *process) runMirrorRepair(ctx context.Context) {
+	for p.suspendTask(ctx, mirror.StepInterval) {
+		p.aggregator.GetReplicator().RunRepairStep()
+	}
+}
+
+// runUpload runs the simulation until p has decided an upload.
+func (p *process) runUpload(upload *protocol.Upload) (refusal *protocol.Refusal) {
+	isDecided := false
+	p.spawnTask(func(context.Context) { refusal, isDecided = p.aggregator.HandleUpload(upload.Append(nil)), true })
+	p.waitUntil("an upload is decided", func() bool { return isDecided })
+	return refusal
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -39,6 +40,8 @@ var scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currenc
 type options struct {
 	seed                                               uint64
 	replicaCount, studyCount, patientCount, cohortSize int
+	// sites, unless nil, has the site of the replica and the aggregator with each index.
+	sites []string
 	// jitterSeed varies the appointments and retry delays of devices.
 	jitterSeed uint64
 	// followsAppointments makes a refused device wait for retry_after_ms, instead of polling.
@@ -47,6 +50,8 @@ type options struct {
 	omitsProofs bool
 	// skewsWeights makes weights span orders of magnitude, so that most rounds cap them.
 	skewsWeights bool
+	// longRoundDuration, unless 0, replaces roundDuration in the studies.
+	longRoundDuration time.Duration
 }
 
 func (o options) getMaxWeight() uint32 {
@@ -116,7 +121,7 @@ func newExchange(t *testing.T, o options) *exchange {
 	e := &exchange{options: o, observations: newObservations(), t: t, stores: make(map[*replicasim.Replica]*modelstore.Store)}
 	e.termsHashes, e.blockedCalls = make(map[uint32]protocol.Hash), make(map[[2]string]bool)
 	e.chooseAggregator = func() int { return e.Random.IntN(aggregatorCount) }
-	e.Cluster = replicasim.New(replicasim.Options{Seed: o.seed, ReplicaCount: o.replicaCount, OnStart: e.openModelStore})
+	e.Cluster = replicasim.New(replicasim.Options{Seed: o.seed, ReplicaCount: o.replicaCount, Sites: o.sites, OnStart: e.openModelStore})
 	t.Cleanup(func() {
 		defer e.closeCluster()
 		if !t.Failed() {
@@ -165,7 +170,11 @@ func (e *exchange) commitCommand(command *fedfencev1.Command, handle func(*fedfe
 		}
 		handle(results[0])
 	})
-	e.ScheduleAction(time.Second, func() {
+	timeout := time.Second
+	if len(e.sites) > 0 {
+		timeout = 10 * time.Second // A real client keeps a slow attempt open.
+	}
+	e.ScheduleAction(timeout, func() {
 		if cancel(); !isAnswered {
 			isAnswered = true
 			e.commitCommand(command, handle)
@@ -191,7 +200,7 @@ func (e *exchange) createStudy() {
 	create := &fedfencev1.CreateStudy{
 		Name: name, Title: "Test study", Terms: e.newTerms(1, scope), ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
 		Config: &fedfencev1.RoundConfig{
-			DurationMs: uint32(roundDuration.Milliseconds()), CohortSize: uint32(e.cohortSize),
+			DurationMs: uint32(cmp.Or(e.longRoundDuration, roundDuration).Milliseconds()), CohortSize: uint32(e.cohortSize),
 			MinContributorCount: minContributorCount, ClipNorm: 1, MaxWeight: e.getMaxWeight(),
 		},
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 )
@@ -62,6 +63,7 @@ func (e *exchange) stopAllServers(duration time.Duration) {
 
 // The cleanup's safety check then reads every record and model through the segments.
 func TestFaultsWhileHistoryIsArchived(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	const firstSegmentVersion, enrollmentCount = 192, 700
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

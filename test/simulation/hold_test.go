@@ -16,7 +16,7 @@ func (p *process) RenewHold(_ context.Context, request *fedfencev1.HoldRequest) 
 	isStopped := false
 	p.spawnTask(func(ctx context.Context) {
 		for p.suspendTask(ctx, coordinator.HoldRenewalInterval) && !isStopped {
-			_, _ = p.submitRequest(ctx, commitTimeout, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
+			_, _ = p.submitRequest(ctx, p.coordinator.GetTimeouts().GetLedgerTimeout(), &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
 		}
 	})
 	return func() { isStopped = true }
@@ -24,22 +24,32 @@ func (p *process) RenewHold(_ context.Context, request *fedfencev1.HoldRequest) 
 
 // Each retry takes 1.4 s, and a contributor revokes every 0.6 s.
 func TestRenewedHoldDelaysNoRevocationBeyondOneSecond(t *testing.T) {
-	const revocationInterval = 600 * time.Millisecond
+	const revocationInterval, stagingTime = 600 * time.Millisecond, 1400 * time.Millisecond
 	e := newRunningExchange(t, options{patientCount: 12})
 	e.waitForVersions(3)
 	number := e.waitForUploads()
+	revokers, earlierCount := e.listUploaders(), len(e.acknowledgements)
+	var sendTimes []time.Duration
+	// The third attempt has a revocation whose second ends before Publish. Without renewal, the fourth would be rejected too.
+	firstDelays := []time.Duration{revocationInterval, revocationInterval, commitTime, revocationInterval}
 	e.onStep = func(_ *process, _ uint32, s step) time.Duration {
-		return map[step]time.Duration{stepStageModel: 1400 * time.Millisecond}[s]
-	}
-	startTime, earlierCount := e.GetElapsedTime(), len(e.acknowledgements)
-	for index, p := range e.listUploaders() {
-		e.ScheduleAction(time.Duration(index)*revocationInterval, func() { p.revokeMandate(1) })
+		if s != stepStageModel || len(firstDelays) == 0 {
+			return 0
+		}
+		for delay := firstDelays[0]; delay < stagingTime; delay += revocationInterval {
+			p := revokers[len(sendTimes)]
+			sendTimes = append(sendTimes, e.GetElapsedTime()+delay)
+			e.ScheduleAction(delay, func() { p.revokeMandate(1) })
+		}
+		firstDelays = firstDelays[1:]
+		return stagingTime
 	}
 	round := e.waitForRoundEnd(number)
 	requirePublished(t, round)
-	require.Greater(t, round.GetCounts().GetPublishAttempts(), uint32(2), "the hold is renewed from the third attempt on")
+	require.EqualValues(t, 4, round.GetCounts().GetPublishAttempts(), "the hold is renewed from the third attempt on")
+	e.waitUntil("every revocation is acknowledged", func() bool { return len(e.acknowledgements) == earlierCount+len(sendTimes) })
 	for index, a := range e.acknowledgements[earlierCount:] {
-		require.Less(t, a.at-startTime-time.Duration(index)*revocationInterval, time.Second+commitTime)
+		require.Less(t, a.at-sendTimes[index], time.Second+commitTime)
 	}
 }
 

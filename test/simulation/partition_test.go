@@ -10,6 +10,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 )
 
 // detectionTime is that in which aggregators notice a broken link, and end the round that it has affected.
@@ -37,6 +38,7 @@ func (e *exchange) requireUnaffectedRounds() {
 
 // Each bit of mask cuts one direction between two aggregators.
 func TestRoundsPublishWithAnyLinksBetweenAggregatorsCut(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for mask := 1; mask < 1<<(2*aggregatorCount); mask++ {
 		t.Run(fmt.Sprintf("%06b", mask), func(t *testing.T) {
 			e := newRunningExchange(t, options{patientCount: 30})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -34,7 +35,7 @@ type patient struct {
 }
 
 func (e *exchange) enrollPatient(index int) {
-	key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{byte(index)})
+	key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{byte(index), byte(index >> 8)})
 	require.NoError(e.t, err)
 	size := e.studyCount + 1
 	p := &patient{
@@ -56,7 +57,7 @@ func (e *exchange) enrollPatient(index int) {
 }
 
 func (p *patient) newHeader() protocol.Header {
-	return protocol.Header{Nonce: protocol.ID(p.newRequestID()), Patient: protocol.PatientID{byte(p.index)}, KeyGeneration: 1}
+	return protocol.Header{Nonce: protocol.ID(p.newRequestID()), Patient: protocol.PatientID{byte(p.index), byte(p.index >> 8)}, KeyGeneration: 1}
 }
 
 func (p *patient) signPayload(payload protocol.Payload) *fedfencev1.SignedPayload {
@@ -82,12 +83,15 @@ func (p *patient) grantMandate(study uint32, scope protocol.Scope, lifetime time
 	})
 }
 
-func (p *patient) revokeMandate(study uint32) {
+func (p *patient) revokeMandate(study uint32) { p.sendRevocation(study, func(*fedfencev1.Record) {}) }
+
+func (p *patient) sendRevocation(study uint32, handleReceipt func(*fedfencev1.Record)) {
 	signed := p.signPayload(&protocol.Revocation{Header: p.newHeader(), Study: study})
 	p.commitCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, func(result *fedfencev1.Result) {
 		if result.GetRejection() != nil {
 			p.addViolation("revocation was rejected: %v", result.GetRejection())
 		}
+		handleReceipt(result.GetRecord())
 	})
 }
 
@@ -105,13 +109,12 @@ func (p *patient) sendCheckIn(study uint32) {
 	if target == nil || p.isOffline {
 		return
 	}
-	request := &protocol.CheckIn{Study: study, Mandate: p.mandates[study], Key: p.key, Proof: make([]byte, protocol.SignatureSize)}
-	request.AppointmentProof = p.appointmentProofs[study]
+	request := protocol.StudyCheckIn{Study: study, Mandate: p.mandates[study], IsDue: true, AppointmentProof: p.appointmentProofs[study]}
 	if round := target.view.GetStudy(study).GetLastRound(); round.GetNumber() <= p.selectedRounds[study] && !p.followsAppointments {
 		return
 	}
 	target.spawnTask(func(ctx context.Context) {
-		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
+		assignment, refusal := p.requestAssignment(ctx, target.aggregator, request)
 		if refusal != nil {
 			if refusal.Code == protocol.CodeStaleView {
 				// The aggregator's jitter has this distribution, but does not follow the seed.
@@ -122,8 +125,6 @@ func (p *patient) sendCheckIn(study uint32) {
 		if refusal != nil || ctx.Err() != nil {
 			return
 		}
-		assignment, err := protocol.ParseAssignment(slices.Concat(selection.Parts...))
-		p.checkNoError(err)
 		p.checkFreshness(target)
 		p.keepAppointment(study, int64(assignment.Appointment.DelayMs), &assignment.Appointment)
 		if assignment.Round > p.selectedRounds[study] {
@@ -131,6 +132,21 @@ func (p *patient) sendCheckIn(study uint32) {
 			p.uploadUpdate(request, assignment)
 		}
 	})
+}
+
+func (p *patient) requestAssignment(ctx context.Context, aggregator *round.Aggregator, request protocol.StudyCheckIn) (*protocol.Assignment, *protocol.Refusal) {
+	body, refusal := aggregator.CheckInSession(ctx, &protocol.SessionCheckIn{
+		Key: p.key, Proof: make([]byte, protocol.SignatureSize), StayMs: protocol.AlwaysOn, Studies: []protocol.StudyCheckIn{request},
+	})
+	if refusal != nil {
+		return nil, refusal
+	}
+	reply, err := protocol.ParseSessionReply(slices.Concat(body.Parts...))
+	p.checkNoError(err)
+	if outcome := reply.Outcomes[0]; outcome.Assignment == nil {
+		return nil, outcome.NewRefusal()
+	}
+	return reply.Outcomes[0].Assignment, nil
 }
 
 func (p *patient) keepAppointment(study uint32, delayMs int64, appointment *protocol.Appointment) {
@@ -144,13 +160,13 @@ func (p *patient) keepAppointment(study uint32, delayMs int64, appointment *prot
 }
 
 // uploadUpdate uploads an update, often to a second aggregator too. Patient 0 then sends a different one.
-func (p *patient) uploadUpdate(request *protocol.CheckIn, assignment *protocol.Assignment) {
+func (p *patient) uploadUpdate(request protocol.StudyCheckIn, assignment *protocol.Assignment) {
 	var upload *protocol.Upload
 	for copyIndex := range 1 + p.Random.IntN(2) {
 		if copyIndex == 0 || p.index == 0 {
 			upload = &protocol.Upload{
 				Study: request.Study, Round: assignment.Round, ParentModelHash: assignment.ParentModelHash, TermsVersion: assignment.TermsVersion,
-				Mandate: request.Mandate, Weight: p.drawWeight(), Key: p.key, Ticket: assignment.Ticket,
+				Mandate: request.Mandate, Weight: p.drawWeight(), Key: p.key, Ticket: assignment.Ticket, Signature: [protocol.SignatureSize]byte{1},
 			}
 			for range parameterCount {
 				upload.Payload = binary.LittleEndian.AppendUint16(upload.Payload, uint16(p.Random.IntN(20_000)-10_000))
@@ -178,11 +194,11 @@ func (p *patient) sendUpload(upload *protocol.Upload) {
 			p.sendUpload(upload)
 			return
 		}
-		target.deliverInput(func() {
-			if refusal := target.aggregator.HandleUpload(upload.Append(nil)); refusal == nil {
+		target.spawnTask(func(ctx context.Context) {
+			if refusal := target.aggregator.HandleUpload(upload.Append(nil)); refusal == nil && ctx.Err() == nil {
 				p.checkFreshness(target)
 				p.admissions = append(p.admissions, admission{upload, p.GetElapsedTime()})
-			} else if refusal.IsRetryable() {
+			} else if ctx.Err() != nil || refusal == round.ErrOutcomeUnknown || refusal.IsRetryable() {
 				p.sendUpload(upload)
 			}
 		})

@@ -18,11 +18,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 const (
 	heartbeatTimeout = 500 * time.Millisecond
-	followInterval   = 40 * time.Millisecond
+	// overlapDelay is the longest time between two heartbeats across sites.
+	overlapDelay   = 400 * time.Millisecond
+	followInterval = 40 * time.Millisecond
 )
 
 var errTimeout = errors.New("no reply within the timeout")
@@ -34,9 +37,9 @@ type process struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	view        *view.View
+	links       *node.LinkHealth
 	aggregator  *round.Aggregator
 	coordinator *coordinator.Coordinator
-	bookingSync *round.BookingSync
 	pausedUntil time.Duration
 	// replicaIndex selects the replica for all ledger calls.
 	replicaIndex int
@@ -48,6 +51,11 @@ type process struct {
 	// viewWaiters run at the next change of the view.
 	viewWaiters []func()
 	tasks       []*task
+	// taskContext is that of the running task, for the calls that have no context.
+	taskContext context.Context
+	// startHeartbeat ends the wait for the next heartbeat, and isReadRequested skips it.
+	isReadRequested bool
+	startHeartbeat  func()
 }
 
 // task is a coroutine of a process.
@@ -66,20 +74,24 @@ func (e *exchange) startAggregator(index int) {
 	}
 	store, err := retention.NewStore(0, "")
 	require.NoError(e.t, err)
-	p := &process{exchange: e, name: getAggregatorName(index), view: view.New(), replicaIndex: index}
+	p := &process{exchange: e, name: getAggregatorName(index), view: view.New(), links: new(node.LinkHealth), replicaIndex: index}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	config := round.Config{Name: p.name, ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p}
+	config := round.Config{Name: p.name, ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Links: p.links, Environment: p}
 	binary.BigEndian.PutUint64(config.ScheduleKey[:], e.jitterSeed)
+	p.coordinator = coordinator.New(coordinator.Config{
+		Name: p.name, Site: e.getSite(p.name), Links: p.links, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler),
+		PlanRound: func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan {
+			return p.aggregator.PlanRound(study, timeMs)
+		},
+	})
+	config.GetGrantedQuota = p.coordinator.GetGrantedQuota
 	p.aggregator = round.New(config)
-	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
-	p.bookingSync = p.aggregator.NewBookingSync(p.name, p.coordinator.ListGrantedLimits)
 	e.processes[index] = p
-	if e.followsAppointments {
-		p.spawnTask(p.runBookingSync)
-	}
 	p.spawnTask(p.runHeartbeats)
 	p.spawnTask(p.runStream)
 	p.spawnTask(p.runProbes)
+	p.spawnTask(p.runAdoption)
+	p.spawnTask(p.runMirrorRepair)
 }
 
 // crashProcess may be called from one of the process's own tasks.
@@ -111,7 +123,8 @@ func (p *process) spawnTask(run func(context.Context)) {
 			t := new(task)
 			t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 				t.yield = yield
-				run(context.WithValue(p.ctx, taskKey{}, t))
+				p.taskContext = context.WithValue(p.ctx, taskKey{}, t)
+				run(p.taskContext)
 				p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
 			})
 			p.tasks = append(p.tasks, t)
@@ -139,6 +152,7 @@ func (p *process) awaitCallback(ctx context.Context, timeout time.Duration, star
 	p.ScheduleAction(timeout, func() { finish(errTimeout) })
 	start(func() { finish(nil) })
 	t.yield(struct{}{})
+	p.taskContext = ctx
 	return errors.Join(result, ctx.Err())
 }
 
@@ -185,51 +199,78 @@ func (p *process) submitRequest(ctx context.Context, timeout time.Duration, requ
 }
 
 func (p *process) runProbes(ctx context.Context) {
-	for p.suspendTask(ctx, coordinator.ProbeInterval) {
-		var failedNames []string
-		probeNode := func(name string, isRunning bool) {
-			if !isRunning || p.blockedCalls[[2]string{p.name, name}] || p.Network.IsBlocked(p.name, name) || p.Network.IsBlocked(name, p.name) {
-				failedNames = append(failedNames, name)
-			}
-		}
+	probeNode := func(name string, runInput func(input func())) {
+		p.spawnTask(func(ctx context.Context) {
+			startTime := p.ReadClock()
+			_, err := callNode(ctx, p, name, node.ProbeTimeout, func(reply func(bool)) { runInput(func() { reply(true) }) })
+			p.coordinator.RecordProbe(name, startTime, err)
+		})
+	}
+	for p.suspendTask(ctx, node.ProbeInterval) {
 		for _, replica := range p.Replicas {
-			probeNode(replica.Name, replica.IsRunning() && !replica.IsPaused())
+			probeNode(replica.Name, func(input func()) {
+				if replica.IsRunning() && !replica.IsPaused() {
+					input()
+				}
+			})
 		}
 		for _, peer := range p.view.GetPresence().ListReady() {
-			probeNode(peer.Name, p.findProcess(peer.Name).ctx.Err() == nil)
+			if peer.Name != p.name {
+				probeNode(peer.Name, func(input func()) { p.findProcess(peer.Name).deliverInput(input) })
+			}
 		}
-		startTime := p.ReadClock()
-		if len(failedNames) > 0 {
-			p.suspendTask(ctx, coordinator.ProbeTimeout)
-		}
-		p.coordinator.RecordProbes(startTime, failedNames)
 	}
 }
 
 func (p *process) runHeartbeats(ctx context.Context) {
-	for delay := time.Duration(0); p.suspendTask(ctx, delay); {
-		request := &fedfencev1.HeartbeatRequest{KnownPosition: p.view.GetPosition()}
-		delay = followInterval
-		if _, fresh := p.view.GetTime(p.ReadClock()); fresh {
-			request.Presence = p.coordinator.NewPresence()
-			delay = view.HeartbeatInterval
+	for delay := time.Duration(0); ctx.Err() == nil; {
+		if !p.isReadRequested {
+			_ = p.awaitCallback(ctx, delay, func(finish func()) { p.startHeartbeat = finish })
 		}
-		requestedAt, sentAt := p.ReadClock(), p.GetElapsedTime()
-		response, err := p.submitRequest(ctx, heartbeatTimeout, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}})
-		if err != nil {
-			p.replicaIndex, delay = p.replicaIndex+1, 0
+		if p.isReadRequested = false; len(p.sites) == 0 {
+			delay = p.sendHeartbeat(ctx)
 			continue
 		}
+		delay = 0
+		_ = p.awaitCallback(ctx, overlapDelay, func(finish func()) {
+			p.spawnTask(func(ctx context.Context) { p.ScheduleAction(p.sendHeartbeat(ctx), finish) })
+		})
+		// As a real aggregator does, it returns to the replica in its site.
+		if index := slices.Index(p.sites, p.getSite(p.name)); isAnswering(p.Replicas[index]) {
+			p.replicaIndex = index
+		}
+	}
+}
+
+// sendHeartbeat returns the delay of the next one.
+func (p *process) sendHeartbeat(ctx context.Context) time.Duration {
+	request, delay := &fedfencev1.HeartbeatRequest{KnownPosition: p.view.GetPosition()}, followInterval
+	if _, fresh := p.view.GetTime(p.ReadClock()); fresh {
+		request.Presence = p.coordinator.NewPresence()
+		p.aggregator.GetReplicator().FillPresence(request.Presence)
+		delay = view.HeartbeatInterval
+	}
+	requestedAt, sentAt, timeout := p.ReadClock(), p.GetElapsedTime(), heartbeatTimeout
+	if len(p.sites) > 0 {
+		timeout = view.FreshnessBound
+	}
+	response, err := p.submitRequest(ctx, timeout, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}})
+	if err != nil {
+		p.replicaIndex++
+		return 0
+	}
+	if sentAt >= p.confirmedAt {
 		p.confirmedAt = sentAt
 		p.updateView(func() { p.view.ConfirmFreshness(response.GetHeartbeat(), requestedAt, p.ReadClock()) })
 	}
+	return delay
 }
 
 // runStream polls, which delivers the same messages as a stream that breaks at any point between them.
 func (p *process) runStream(ctx context.Context) {
 	for p.suspendTask(ctx, p.DrawDuration(2*followInterval)) {
 		replica, position := p.getReplica(), p.view.StartStream()
-		messages, _ := callNode(ctx, p, replica.Name, heartbeatTimeout/2, func(reply func([]*fedfencev1.FollowResponse)) {
+		messages, _ := callNode(ctx, p, replica.Name, p.addRoundTrips(heartbeatTimeout/2, 2), func(reply func([]*fedfencev1.FollowResponse)) {
 			if !isAnswering(replica) {
 				return
 			}

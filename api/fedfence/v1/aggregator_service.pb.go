@@ -166,10 +166,12 @@ func (x *QuotaLimit) GetSelectedLimit() uint32 {
 }
 
 type RequestQuotaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Usage         *QuotaUsage            `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Usage   *QuotaUsage            `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The number of check-ins that wait for the response. The block has a unit for each, as far as the cohort allows.
+	WaitingCount  uint32 `protobuf:"varint,310,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *RequestQuotaRequest) GetUsage() *QuotaUsage {
 	return nil
 }
 
+func (x *RequestQuotaRequest) GetWaitingCount() uint32 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
 type RequestQuotaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller may select devices until its selected_count reaches this value.
@@ -234,7 +243,11 @@ type RequestQuotaResponse struct {
 	// The limits of all processes, for a coordinator that takes over the round.
 	Limits []*QuotaLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
 	// If set, the response is void once the caller's return_count is greater.
-	ReturnCount   *uint32 `protobuf:"varint,4,opt,name=return_count,json=returnCount,proto3,oneof" json:"return_count,omitempty"`
+	ReturnCount *uint32 `protobuf:"varint,4,opt,name=return_count,json=returnCount,proto3,oneof" json:"return_count,omitempty"`
+	// The part of selected_limit that is for waiting check-ins. No return to this coordinator voids it or gives it up.
+	ConfirmedLimit uint32 `protobuf:"varint,310,opt,name=confirmed_limit,json=confirmedLimit,proto3" json:"confirmed_limit,omitempty"`
+	// That of the coordinator. The response is void once the caller has answered a ReturnQuotaRequest of a later epoch.
+	Epoch         uint64 `protobuf:"varint,190,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,11 +310,28 @@ func (x *RequestQuotaResponse) GetReturnCount() uint32 {
 	return 0
 }
 
-// SavedQuota is the file in which an aggregator keeps a study's latest limits.
+func (x *RequestQuotaResponse) GetConfirmedLimit() uint32 {
+	if x != nil {
+		return x.ConfirmedLimit
+	}
+	return 0
+}
+
+func (x *RequestQuotaResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// SavedQuota holds the limits of a study's latest round, in an aggregator's file or for its mirror.
 type SavedQuota struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Limits        []*QuotaLimit          `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Limits []*QuotaLimit          `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// These are unset in a file. epoch is as in RequestQuotaResponse.
+	StudyId       uint32 `protobuf:"varint,190,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,191,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,196 +380,33 @@ func (x *SavedQuota) GetLimits() []*QuotaLimit {
 	return nil
 }
 
-// StudyBookings holds appointments of one study.
-type StudyBookings struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	// Records of 23 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
-	// the time (6), the round of the booking (4), the revision (1), flags (1), the percentage of absent devices (1) and the number of turns (4).
-	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	// The limits of a round that has just opened. A successor can then continue a
-	// round whose coordinator stops before another aggregator has asked for quota.
-	Quota *SavedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
-	// Set by the coordinator.
-	IsRelayed     bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StudyBookings) Reset() {
-	*x = StudyBookings{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StudyBookings) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StudyBookings) ProtoMessage() {}
-
-func (x *StudyBookings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StudyBookings.ProtoReflect.Descriptor instead.
-func (*StudyBookings) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *StudyBookings) GetStudyId() uint32 {
+func (x *SavedQuota) GetStudyId() uint32 {
 	if x != nil {
 		return x.StudyId
 	}
 	return 0
 }
 
-func (x *StudyBookings) GetRecords() []byte {
+func (x *SavedQuota) GetEpoch() uint64 {
 	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *StudyBookings) GetQuota() *SavedQuota {
-	if x != nil {
-		return x.Quota
-	}
-	return nil
-}
-
-func (x *StudyBookings) GetIsRelayed() bool {
-	if x != nil {
-		return x.IsRelayed
-	}
-	return false
-}
-
-type PushBookingsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller's name and process. A new process is sent all bookings.
-	Sender        string           `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	ProcessId     uint64           `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Studies       []*StudyBookings `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PushBookingsRequest) Reset() {
-	*x = PushBookingsRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PushBookingsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PushBookingsRequest) ProtoMessage() {}
-
-func (x *PushBookingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PushBookingsRequest.ProtoReflect.Descriptor instead.
-func (*PushBookingsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PushBookingsRequest) GetSender() string {
-	if x != nil {
-		return x.Sender
-	}
-	return ""
-}
-
-func (x *PushBookingsRequest) GetProcessId() uint64 {
-	if x != nil {
-		return x.ProcessId
-	}
-	return 0
-}
-
-func (x *PushBookingsRequest) GetStudies() []*StudyBookings {
-	if x != nil {
-		return x.Studies
-	}
-	return nil
-}
-
-type PushBookingsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ProcessId     uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PushBookingsResponse) Reset() {
-	*x = PushBookingsResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PushBookingsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PushBookingsResponse) ProtoMessage() {}
-
-func (x *PushBookingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PushBookingsResponse.ProtoReflect.Descriptor instead.
-func (*PushBookingsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *PushBookingsResponse) GetProcessId() uint64 {
-	if x != nil {
-		return x.ProcessId
+		return x.Epoch
 	}
 	return 0
 }
 
 type ReturnQuotaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// That of the caller. The aggregator accepts no more quota of an earlier epoch.
+	Epoch         uint64 `protobuf:"varint,190,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReturnQuotaRequest) Reset() {
 	*x = ReturnQuotaRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +418,7 @@ func (x *ReturnQuotaRequest) String() string {
 func (*ReturnQuotaRequest) ProtoMessage() {}
 
 func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +431,7 @@ func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaRequest.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReturnQuotaRequest) GetStudyId() uint32 {
@@ -581,6 +448,13 @@ func (x *ReturnQuotaRequest) GetRound() uint64 {
 	return 0
 }
 
+func (x *ReturnQuotaRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ReturnQuotaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Usage         *QuotaUsage            `protobuf:"bytes,1,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -590,7 +464,7 @@ type ReturnQuotaResponse struct {
 
 func (x *ReturnQuotaResponse) Reset() {
 	*x = ReturnQuotaResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +476,7 @@ func (x *ReturnQuotaResponse) String() string {
 func (*ReturnQuotaResponse) ProtoMessage() {}
 
 func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +489,7 @@ func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaResponse.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReturnQuotaResponse) GetUsage() *QuotaUsage {
@@ -638,14 +512,18 @@ type CollectRequest struct {
 	BaseContributors []byte `protobuf:"bytes,6,opt,name=base_contributors,json=baseContributors,proto3" json:"base_contributors,omitempty"`
 	BaseProcessId    uint64 `protobuf:"varint,7,opt,name=base_process_id,json=baseProcessId,proto3" json:"base_process_id,omitempty"`
 	// If positive, a higher weight counts as this one. The earlier reply must have had the same cap.
-	WeightCap     uint32 `protobuf:"varint,30,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
+	WeightCap uint32 `protobuf:"varint,30,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
+	// Bitmap of mandates whose copies the aggregator first adds to its own share.
+	Adopted []byte `protobuf:"bytes,140,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// The aggregators from which the coordinator still collects.
+	Aggregators   []string `protobuf:"bytes,141,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +535,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +548,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectRequest) GetStudyId() uint32 {
@@ -729,6 +607,20 @@ func (x *CollectRequest) GetWeightCap() uint32 {
 	return 0
 }
 
+func (x *CollectRequest) GetAdopted() []byte {
+	if x != nil {
+		return x.Adopted
+	}
+	return nil
+}
+
+func (x *CollectRequest) GetAggregators() []string {
+	if x != nil {
+		return x.Aggregators
+	}
+	return nil
+}
+
 // CollectResponse is atomic: sum and total_weight are those of exactly the contributors.
 type CollectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,6 +650,8 @@ type CollectResponse struct {
 	// What the sum of the contributors' clipping indicators must change by, so that an update of zeros
 	// counts as target_clipped_share. It is never a difference. An aggregator of 1f132b5 omits it.
 	IndicatorShift *int64 `protobuf:"zigzag64,33,opt,name=indicator_shift,json=indicatorShift,proto3,oneof" json:"indicator_shift,omitempty"`
+	// The sum of the magnitudes of those indicators. It is never a difference. An aggregator of 1716145b omits it.
+	IndicatorMagnitude *int64 `protobuf:"varint,150,opt,name=indicator_magnitude,json=indicatorMagnitude,proto3,oneof" json:"indicator_magnitude,omitempty"`
 	// By mandate index, the positive record count of each accepted answer that is not excluded.
 	// Empty unless the round is a query without privacy and without max_records.
 	RecordCounts map[uint32]float32 `protobuf:"bytes,34,rep,name=record_counts,json=recordCounts,proto3" json:"record_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
@@ -765,13 +659,22 @@ type CollectResponse struct {
 	UnfinishedTransfers []byte `protobuf:"bytes,35,opt,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinished_transfers,omitempty"`
 	// The number of updates that were accepted in each tenth of the round.
 	ArrivalCounts []uint32 `protobuf:"varint,36,rep,packed,name=arrival_counts,json=arrivalCounts,proto3" json:"arrival_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Mandates of which the aggregator retains a copy as a mirror.
+	Copies []byte `protobuf:"bytes,140,opt,name=copies,proto3" json:"copies,omitempty"`
+	// The union of this aggregator's tally and those that it has received.
+	Tally *ShareTally `protobuf:"bytes,141,opt,name=tally,proto3" json:"tally,omitempty"`
+	// Mandates at most one turn above the level whose devices found the round full here.
+	Surplus []byte `protobuf:"bytes,180,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	// This aggregator's part of the counts in RoundArrivals.
+	WindowedCount    uint32 `protobuf:"varint,181,opt,name=windowed_count,json=windowedCount,proto3" json:"windowed_count,omitempty"`
+	VacancyTurnCount uint32 `protobuf:"varint,182,opt,name=vacancy_turn_count,json=vacancyTurnCount,proto3" json:"vacancy_turn_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +686,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +699,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectResponse) GetSum() []byte {
@@ -904,6 +807,13 @@ func (x *CollectResponse) GetIndicatorShift() int64 {
 	return 0
 }
 
+func (x *CollectResponse) GetIndicatorMagnitude() int64 {
+	if x != nil && x.IndicatorMagnitude != nil {
+		return *x.IndicatorMagnitude
+	}
+	return 0
+}
+
 func (x *CollectResponse) GetRecordCounts() map[uint32]float32 {
 	if x != nil {
 		return x.RecordCounts
@@ -925,6 +835,529 @@ func (x *CollectResponse) GetArrivalCounts() []uint32 {
 	return nil
 }
 
+func (x *CollectResponse) GetCopies() []byte {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetTally() *ShareTally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetSurplus() []byte {
+	if x != nil {
+		return x.Surplus
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetWindowedCount() uint32 {
+	if x != nil {
+		return x.WindowedCount
+	}
+	return 0
+}
+
+func (x *CollectResponse) GetVacancyTurnCount() uint32 {
+	if x != nil {
+		return x.VacancyTurnCount
+	}
+	return 0
+}
+
+// ShareTally holds the bitmaps from which a round's counts follow. It outlives the process that it describes.
+type ShareTally struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The aggregators whose tallies this one includes.
+	Aggregators []string `protobuf:"bytes,3,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Selected    []byte   `protobuf:"bytes,4,opt,name=selected,proto3" json:"selected,omitempty"`
+	// Mandates whose upload was acknowledged.
+	Accepted []byte            `protobuf:"bytes,5,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Excluded []byte            `protobuf:"bytes,6,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Refused  []*RefusedUploads `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
+	// The part of accepted that was acknowledged without a mirror.
+	AcceptedAlone []byte `protobuf:"bytes,8,opt,name=accepted_alone,json=acceptedAlone,proto3" json:"accepted_alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareTally) Reset() {
+	*x = ShareTally{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareTally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareTally) ProtoMessage() {}
+
+func (x *ShareTally) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareTally.ProtoReflect.Descriptor instead.
+func (*ShareTally) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShareTally) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *ShareTally) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ShareTally) GetAggregators() []string {
+	if x != nil {
+		return x.Aggregators
+	}
+	return nil
+}
+
+func (x *ShareTally) GetSelected() []byte {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
+func (x *ShareTally) GetAccepted() []byte {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *ShareTally) GetExcluded() []byte {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+func (x *ShareTally) GetRefused() []*RefusedUploads {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *ShareTally) GetAcceptedAlone() []byte {
+	if x != nil {
+		return x.AcceptedAlone
+	}
+	return nil
+}
+
+// TallyEntries are additions to a ShareTally. Concatenated encodings are again one, so they serve as a journal.
+type TallyEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selected      []uint32               `protobuf:"varint,1,rep,packed,name=selected,proto3" json:"selected,omitempty"`
+	Accepted      []uint32               `protobuf:"varint,2,rep,packed,name=accepted,proto3" json:"accepted,omitempty"`
+	Excluded      []uint32               `protobuf:"varint,3,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
+	AcceptedAlone []uint32               `protobuf:"varint,4,rep,packed,name=accepted_alone,json=acceptedAlone,proto3" json:"accepted_alone,omitempty"`
+	Tallies       []*ShareTally          `protobuf:"bytes,5,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyEntries) Reset() {
+	*x = TallyEntries{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyEntries) ProtoMessage() {}
+
+func (x *TallyEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyEntries.ProtoReflect.Descriptor instead.
+func (*TallyEntries) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TallyEntries) GetSelected() []uint32 {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
+func (x *TallyEntries) GetAccepted() []uint32 {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *TallyEntries) GetExcluded() []uint32 {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+func (x *TallyEntries) GetAcceptedAlone() []uint32 {
+	if x != nil {
+		return x.AcceptedAlone
+	}
+	return nil
+}
+
+func (x *TallyEntries) GetTallies() []*ShareTally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+// TallyChanges extend what the receiver has of the sender's tally of a round. They may repeat earlier ones.
+type TallyChanges struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// An encoded TallyEntries.
+	Entries       []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyChanges) Reset() {
+	*x = TallyChanges{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyChanges) ProtoMessage() {}
+
+func (x *TallyChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyChanges.ProtoReflect.Descriptor instead.
+func (*TallyChanges) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TallyChanges) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *TallyChanges) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *TallyChanges) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// UpdateHeader describes a verified update, so that a mirror can adopt it without verifying it again.
+type UpdateHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	MandateIndex  uint32                 `protobuf:"varint,3,opt,name=mandate_index,json=mandateIndex,proto3" json:"mandate_index,omitempty"`
+	Weight        uint32                 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	ScaleExponent uint32                 `protobuf:"varint,5,opt,name=scale_exponent,json=scaleExponent,proto3" json:"scale_exponent,omitempty"`
+	IsClipped     bool                   `protobuf:"varint,6,opt,name=is_clipped,json=isClipped,proto3" json:"is_clipped,omitempty"`
+	// The magnitude of the update's StatisticChange, or the unlimited record count of an answer.
+	StatisticMagnitude float32 `protobuf:"fixed32,7,opt,name=statistic_magnitude,json=statisticMagnitude,proto3" json:"statistic_magnitude,omitempty"`
+	PayloadSize        uint32  `protobuf:"varint,9,opt,name=payload_size,json=payloadSize,proto3" json:"payload_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UpdateHeader) Reset() {
+	*x = UpdateHeader{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateHeader) ProtoMessage() {}
+
+func (x *UpdateHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateHeader.ProtoReflect.Descriptor instead.
+func (*UpdateHeader) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UpdateHeader) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetMandateIndex() uint32 {
+	if x != nil {
+		return x.MandateIndex
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetScaleExponent() uint32 {
+	if x != nil {
+		return x.ScaleExponent
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetIsClipped() bool {
+	if x != nil {
+		return x.IsClipped
+	}
+	return false
+}
+
+func (x *UpdateHeader) GetStatisticMagnitude() float32 {
+	if x != nil {
+		return x.StatisticMagnitude
+	}
+	return 0
+}
+
+func (x *UpdateHeader) GetPayloadSize() uint32 {
+	if x != nil {
+		return x.PayloadSize
+	}
+	return 0
+}
+
+// MirrorBatch is one request on a mirror stream. The payloads of its copies follow it in order.
+type MirrorBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the sender.
+	ProcessId uint64          `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Copies    []*UpdateHeader `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	Tallies   []*TallyChanges `protobuf:"bytes,280,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// The limits that the sender has granted as a coordinator.
+	Quotas        []*SavedQuota `protobuf:"bytes,190,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorBatch) Reset() {
+	*x = MirrorBatch{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorBatch) ProtoMessage() {}
+
+func (x *MirrorBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorBatch.ProtoReflect.Descriptor instead.
+func (*MirrorBatch) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MirrorBatch) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *MirrorBatch) GetCopies() []*UpdateHeader {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *MirrorBatch) GetTallies() []*TallyChanges {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+func (x *MirrorBatch) GetQuotas() []*SavedQuota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// MirrorReply confirms that the mirror retains a whole batch.
+type MirrorReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Indexes of the copies that arrived after the coordinator dropped their sender, and that a version may therefore lack.
+	LateIndexes []uint32 `protobuf:"varint,2,rep,packed,name=late_indexes,json=lateIndexes,proto3" json:"late_indexes,omitempty"`
+	// The mirror retains copies or tallies of the sender that it has not adopted.
+	AwaitsAdoption bool `protobuf:"varint,3,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
+	// The studies whose quotas a later coordinator has already counted, and will not learn of.
+	SupersededStudyIds []uint32 `protobuf:"varint,190,rep,packed,name=superseded_study_ids,json=supersededStudyIds,proto3" json:"superseded_study_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MirrorReply) Reset() {
+	*x = MirrorReply{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorReply) ProtoMessage() {}
+
+func (x *MirrorReply) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorReply.ProtoReflect.Descriptor instead.
+func (*MirrorReply) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MirrorReply) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *MirrorReply) GetLateIndexes() []uint32 {
+	if x != nil {
+		return x.LateIndexes
+	}
+	return nil
+}
+
+func (x *MirrorReply) GetAwaitsAdoption() bool {
+	if x != nil {
+		return x.AwaitsAdoption
+	}
+	return false
+}
+
+func (x *MirrorReply) GetSupersededStudyIds() []uint32 {
+	if x != nil {
+		return x.SupersededStudyIds
+	}
+	return nil
+}
+
 // StatisticChange describes the part of one update that the clip norm does not bound.
 type StatisticChange struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +1371,7 @@ type StatisticChange struct {
 
 func (x *StatisticChange) Reset() {
 	*x = StatisticChange{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1383,7 @@ func (x *StatisticChange) String() string {
 func (*StatisticChange) ProtoMessage() {}
 
 func (x *StatisticChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1396,7 @@ func (x *StatisticChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticChange.ProtoReflect.Descriptor instead.
 func (*StatisticChange) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatisticChange) GetMandateIndex() uint32 {
@@ -998,7 +1431,7 @@ type RefusedUploads struct {
 
 func (x *RefusedUploads) Reset() {
 	*x = RefusedUploads{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1443,7 @@ func (x *RefusedUploads) String() string {
 func (*RefusedUploads) ProtoMessage() {}
 
 func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1456,7 @@ func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedUploads.ProtoReflect.Descriptor instead.
 func (*RefusedUploads) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefusedUploads) GetCode() string {
@@ -1050,7 +1483,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1495,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1508,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetProgressRequest) GetStudyId() uint32 {
@@ -1109,7 +1542,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1554,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1567,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetProgressResponse) GetSelected() []byte {
@@ -1197,41 +1630,33 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"QuotaLimit\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x12%\n" +
-	"\x0eselected_limit\x18\x02 \x01(\rR\rselectedLimit\"u\n" +
+	"\x0eselected_limit\x18\x02 \x01(\rR\rselectedLimit\"\x9b\x01\n" +
 	"\x13RequestQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
-	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xc8\x01\n" +
+	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\x12$\n" +
+	"\rwaiting_count\x18\xb6\x02 \x01(\rR\fwaitingCount\"\x89\x02\n" +
 	"\x14RequestQuotaResponse\x12%\n" +
 	"\x0eselected_limit\x18\x01 \x01(\rR\rselectedLimit\x12\x1f\n" +
 	"\vcohort_full\x18\x02 \x01(\bR\n" +
 	"cohortFull\x12/\n" +
 	"\x06limits\x18\x03 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\x12&\n" +
-	"\freturn_count\x18\x04 \x01(\rH\x00R\vreturnCount\x88\x01\x01B\x0f\n" +
-	"\r_return_count\"S\n" +
+	"\freturn_count\x18\x04 \x01(\rH\x00R\vreturnCount\x88\x01\x01\x12(\n" +
+	"\x0fconfirmed_limit\x18\xb6\x02 \x01(\rR\x0econfirmedLimit\x12\x15\n" +
+	"\x05epoch\x18\xbe\x01 \x01(\x04R\x05epochB\x0f\n" +
+	"\r_return_count\"\x86\x01\n" +
 	"\n" +
 	"SavedQuota\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
-	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"\x98\x01\n" +
-	"\rStudyBookings\x12\x19\n" +
-	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\x12-\n" +
-	"\x05quota\x18\x04 \x01(\v2\x17.fedfence.v1.SavedQuotaR\x05quota\x12\x1d\n" +
-	"\n" +
-	"is_relayed\x18\x05 \x01(\bR\tisRelayedJ\x04\b\x03\x10\x04\"\x82\x01\n" +
-	"\x13PushBookingsRequest\x12\x16\n" +
-	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1d\n" +
-	"\n" +
-	"process_id\x18\x02 \x01(\x04R\tprocessId\x124\n" +
-	"\astudies\x18\x03 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"5\n" +
-	"\x14PushBookingsResponse\x12\x1d\n" +
-	"\n" +
-	"process_id\x18\x01 \x01(\x04R\tprocessId\"E\n" +
+	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\x12\x1a\n" +
+	"\bstudy_id\x18\xbe\x01 \x01(\rR\astudyId\x12\x15\n" +
+	"\x05epoch\x18\xbf\x01 \x01(\x04R\x05epoch\"\\\n" +
 	"\x12ReturnQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x15\n" +
+	"\x05epoch\x18\xbe\x01 \x01(\x04R\x05epoch\"D\n" +
 	"\x13ReturnQuotaResponse\x12-\n" +
-	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xa0\x02\n" +
+	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xde\x02\n" +
 	"\x0eCollectRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
@@ -1241,7 +1666,9 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
 	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\x12\x1d\n" +
 	"\n" +
-	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xac\a\n" +
+	"weight_cap\x18\x1e \x01(\rR\tweightCap\x12\x19\n" +
+	"\aadopted\x18\x8c\x01 \x01(\fR\aadopted\x12!\n" +
+	"\vaggregators\x18\x8d\x01 \x03(\tR\vaggregators\"\xb6\t\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1260,17 +1687,66 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\aclipped\x18\x1e \x01(\fR\aclipped\x12S\n" +
 	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x12I\n" +
 	"\x11statistic_changes\x18  \x03(\v2\x1c.fedfence.v1.StatisticChangeR\x10statisticChanges\x12,\n" +
-	"\x0findicator_shift\x18! \x01(\x12H\x00R\x0eindicatorShift\x88\x01\x01\x12S\n" +
+	"\x0findicator_shift\x18! \x01(\x12H\x00R\x0eindicatorShift\x88\x01\x01\x125\n" +
+	"\x13indicator_magnitude\x18\x96\x01 \x01(\x03H\x01R\x12indicatorMagnitude\x88\x01\x01\x12S\n" +
 	"\rrecord_counts\x18\" \x03(\v2..fedfence.v1.CollectResponse.RecordCountsEntryR\frecordCounts\x121\n" +
 	"\x14unfinished_transfers\x18# \x01(\fR\x13unfinishedTransfers\x12%\n" +
-	"\x0earrival_counts\x18$ \x03(\rR\rarrivalCounts\x1a?\n" +
+	"\x0earrival_counts\x18$ \x03(\rR\rarrivalCounts\x12\x17\n" +
+	"\x06copies\x18\x8c\x01 \x01(\fR\x06copies\x12.\n" +
+	"\x05tally\x18\x8d\x01 \x01(\v2\x17.fedfence.v1.ShareTallyR\x05tally\x12\x19\n" +
+	"\asurplus\x18\xb4\x01 \x01(\fR\asurplus\x12&\n" +
+	"\x0ewindowed_count\x18\xb5\x01 \x01(\rR\rwindowedCount\x12-\n" +
+	"\x12vacancy_turn_count\x18\xb6\x01 \x01(\rR\x10vacancyTurnCount\x1a?\n" +
 	"\x11WeightCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
 	"\x11RecordCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01B\x12\n" +
-	"\x10_indicator_shift\"l\n" +
+	"\x10_indicator_shiftB\x16\n" +
+	"\x14_indicator_magnitude\"\x91\x02\n" +
+	"\n" +
+	"ShareTally\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
+	"\vaggregators\x18\x03 \x03(\tR\vaggregators\x12\x1a\n" +
+	"\bselected\x18\x04 \x01(\fR\bselected\x12\x1a\n" +
+	"\baccepted\x18\x05 \x01(\fR\baccepted\x12\x1a\n" +
+	"\bexcluded\x18\x06 \x01(\fR\bexcluded\x125\n" +
+	"\arefused\x18\a \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12%\n" +
+	"\x0eaccepted_alone\x18\b \x01(\fR\racceptedAlone\"\xbc\x01\n" +
+	"\fTallyEntries\x12\x1a\n" +
+	"\bselected\x18\x01 \x03(\rR\bselected\x12\x1a\n" +
+	"\baccepted\x18\x02 \x03(\rR\baccepted\x12\x1a\n" +
+	"\bexcluded\x18\x03 \x03(\rR\bexcluded\x12%\n" +
+	"\x0eaccepted_alone\x18\x04 \x03(\rR\racceptedAlone\x121\n" +
+	"\atallies\x18\x05 \x03(\v2\x17.fedfence.v1.ShareTallyR\atallies\"Y\n" +
+	"\fTallyChanges\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\"\x96\x02\n" +
+	"\fUpdateHeader\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12#\n" +
+	"\rmandate_index\x18\x03 \x01(\rR\fmandateIndex\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\rR\x06weight\x12%\n" +
+	"\x0escale_exponent\x18\x05 \x01(\rR\rscaleExponent\x12\x1d\n" +
+	"\n" +
+	"is_clipped\x18\x06 \x01(\bR\tisClipped\x12/\n" +
+	"\x13statistic_magnitude\x18\a \x01(\x02R\x12statisticMagnitude\x12!\n" +
+	"\fpayload_size\x18\t \x01(\rR\vpayloadSize\"\xc7\x01\n" +
+	"\vMirrorBatch\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x121\n" +
+	"\x06copies\x18\x02 \x03(\v2\x19.fedfence.v1.UpdateHeaderR\x06copies\x124\n" +
+	"\atallies\x18\x98\x02 \x03(\v2\x19.fedfence.v1.TallyChangesR\atallies\x120\n" +
+	"\x06quotas\x18\xbe\x01 \x03(\v2\x17.fedfence.v1.SavedQuotaR\x06quotas\"\xab\x01\n" +
+	"\vMirrorReply\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x12!\n" +
+	"\flate_indexes\x18\x02 \x03(\rR\vlateIndexes\x12'\n" +
+	"\x0fawaits_adoption\x18\x03 \x01(\bR\x0eawaitsAdoption\x121\n" +
+	"\x14superseded_study_ids\x18\xbe\x01 \x03(\rR\x12supersededStudyIds\"l\n" +
 	"\x0fStatisticChange\x12#\n" +
 	"\rmandate_index\x18\x01 \x01(\rR\fmandateIndex\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x1c\n" +
@@ -1287,11 +1763,10 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bexcluded\x18\x03 \x01(\fR\bexcluded\x125\n" +
 	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12'\n" +
 	"\x0fcohort_capacity\x18( \x01(\rR\x0ecohortCapacity\x12+\n" +
-	"\x11subtraction_count\x18) \x01(\x04R\x10subtractionCount2\xa7\x03\n" +
+	"\x11subtraction_count\x18) \x01(\x04R\x10subtractionCount2\xd2\x02\n" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
-	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12S\n" +
-	"\fPushBookings\x12 .fedfence.v1.PushBookingsRequest\x1a!.fedfence.v1.PushBookingsResponse\x12D\n" +
+	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12D\n" +
 	"\aCollect\x12\x1b.fedfence.v1.CollectRequest\x1a\x1c.fedfence.v1.CollectResponse\x12P\n" +
 	"\vGetProgress\x12\x1f.fedfence.v1.GetProgressRequest\x1a .fedfence.v1.GetProgressResponseB\xbb\x01\n" +
 	"\x0fcom.fedfence.v1B\x16AggregatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -1308,55 +1783,60 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
 	(*RequestQuotaRequest)(nil),  // 2: fedfence.v1.RequestQuotaRequest
 	(*RequestQuotaResponse)(nil), // 3: fedfence.v1.RequestQuotaResponse
 	(*SavedQuota)(nil),           // 4: fedfence.v1.SavedQuota
-	(*StudyBookings)(nil),        // 5: fedfence.v1.StudyBookings
-	(*PushBookingsRequest)(nil),  // 6: fedfence.v1.PushBookingsRequest
-	(*PushBookingsResponse)(nil), // 7: fedfence.v1.PushBookingsResponse
-	(*ReturnQuotaRequest)(nil),   // 8: fedfence.v1.ReturnQuotaRequest
-	(*ReturnQuotaResponse)(nil),  // 9: fedfence.v1.ReturnQuotaResponse
-	(*CollectRequest)(nil),       // 10: fedfence.v1.CollectRequest
-	(*CollectResponse)(nil),      // 11: fedfence.v1.CollectResponse
-	(*StatisticChange)(nil),      // 12: fedfence.v1.StatisticChange
-	(*RefusedUploads)(nil),       // 13: fedfence.v1.RefusedUploads
-	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
-	nil,                          // 16: fedfence.v1.CollectResponse.WeightCountsEntry
-	nil,                          // 17: fedfence.v1.CollectResponse.RecordCountsEntry
+	(*ReturnQuotaRequest)(nil),   // 5: fedfence.v1.ReturnQuotaRequest
+	(*ReturnQuotaResponse)(nil),  // 6: fedfence.v1.ReturnQuotaResponse
+	(*CollectRequest)(nil),       // 7: fedfence.v1.CollectRequest
+	(*CollectResponse)(nil),      // 8: fedfence.v1.CollectResponse
+	(*ShareTally)(nil),           // 9: fedfence.v1.ShareTally
+	(*TallyEntries)(nil),         // 10: fedfence.v1.TallyEntries
+	(*TallyChanges)(nil),         // 11: fedfence.v1.TallyChanges
+	(*UpdateHeader)(nil),         // 12: fedfence.v1.UpdateHeader
+	(*MirrorBatch)(nil),          // 13: fedfence.v1.MirrorBatch
+	(*MirrorReply)(nil),          // 14: fedfence.v1.MirrorReply
+	(*StatisticChange)(nil),      // 15: fedfence.v1.StatisticChange
+	(*RefusedUploads)(nil),       // 16: fedfence.v1.RefusedUploads
+	(*GetProgressRequest)(nil),   // 17: fedfence.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 18: fedfence.v1.GetProgressResponse
+	nil,                          // 19: fedfence.v1.CollectResponse.WeightCountsEntry
+	nil,                          // 20: fedfence.v1.CollectResponse.RecordCountsEntry
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
 	0,  // 1: fedfence.v1.RequestQuotaRequest.usage:type_name -> fedfence.v1.QuotaUsage
 	1,  // 2: fedfence.v1.RequestQuotaResponse.limits:type_name -> fedfence.v1.QuotaLimit
 	1,  // 3: fedfence.v1.SavedQuota.limits:type_name -> fedfence.v1.QuotaLimit
-	4,  // 4: fedfence.v1.StudyBookings.quota:type_name -> fedfence.v1.SavedQuota
-	5,  // 5: fedfence.v1.PushBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
-	0,  // 6: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	13, // 7: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	16, // 8: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
-	12, // 9: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
-	17, // 10: fedfence.v1.CollectResponse.record_counts:type_name -> fedfence.v1.CollectResponse.RecordCountsEntry
-	13, // 11: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 12: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	8,  // 13: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	6,  // 14: fedfence.v1.AggregatorService.PushBookings:input_type -> fedfence.v1.PushBookingsRequest
-	10, // 15: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 16: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 17: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	9,  // 18: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	7,  // 19: fedfence.v1.AggregatorService.PushBookings:output_type -> fedfence.v1.PushBookingsResponse
-	11, // 20: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 21: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 4: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
+	16, // 5: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	19, // 6: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
+	15, // 7: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
+	20, // 8: fedfence.v1.CollectResponse.record_counts:type_name -> fedfence.v1.CollectResponse.RecordCountsEntry
+	9,  // 9: fedfence.v1.CollectResponse.tally:type_name -> fedfence.v1.ShareTally
+	16, // 10: fedfence.v1.ShareTally.refused:type_name -> fedfence.v1.RefusedUploads
+	9,  // 11: fedfence.v1.TallyEntries.tallies:type_name -> fedfence.v1.ShareTally
+	12, // 12: fedfence.v1.MirrorBatch.copies:type_name -> fedfence.v1.UpdateHeader
+	11, // 13: fedfence.v1.MirrorBatch.tallies:type_name -> fedfence.v1.TallyChanges
+	4,  // 14: fedfence.v1.MirrorBatch.quotas:type_name -> fedfence.v1.SavedQuota
+	16, // 15: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 16: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	5,  // 17: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	7,  // 18: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	17, // 19: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 20: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	6,  // 21: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	8,  // 22: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	18, // 23: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -1365,14 +1845,14 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_aggregator_service_proto_msgTypes[3].OneofWrappers = []any{}
-	file_fedfence_v1_aggregator_service_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fedfence_v1_aggregator_service_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,121 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReportDeviceStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are as in ListDeviceMandatesRequest.
+	PatientId []byte `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	DeviceKey []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// At most 32.
+	Statuses      []*DeviceStatus `protobuf:"bytes,4,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDeviceStatusRequest) Reset() {
+	*x = ReportDeviceStatusRequest{}
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDeviceStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDeviceStatusRequest) ProtoMessage() {}
+
+func (x *ReportDeviceStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDeviceStatusRequest.ProtoReflect.Descriptor instead.
+func (*ReportDeviceStatusRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReportDeviceStatusRequest) GetPatientId() []byte {
+	if x != nil {
+		return x.PatientId
+	}
+	return nil
+}
+
+func (x *ReportDeviceStatusRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *ReportDeviceStatusRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *ReportDeviceStatusRequest) GetStatuses() []*DeviceStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+type ReportDeviceStatusResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nothing was stored, so report again later: the cluster version is below 4, the replica is busy, or a status changed twice within a second.
+	IsDeferred    bool `protobuf:"varint,1,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDeviceStatusResponse) Reset() {
+	*x = ReportDeviceStatusResponse{}
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDeviceStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDeviceStatusResponse) ProtoMessage() {}
+
+func (x *ReportDeviceStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDeviceStatusResponse.ProtoReflect.Descriptor instead.
+func (*ReportDeviceStatusResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReportDeviceStatusResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
 type ListDeviceMandatesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PatientId []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
@@ -29,15 +144,16 @@ type ListDeviceMandatesRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The hashes of terms that the device has. Their signed_terms then have only version and hash.
 	KnownTermsHashes [][]byte `protobuf:"bytes,4,rep,name=known_terms_hashes,json=knownTermsHashes,proto3" json:"known_terms_hashes,omitempty"`
-	// The cluster ID of the device's own count of the spent budget, if a restore has replaced it. It requests spent_since_restore.
-	CountedClusterId []byte `protobuf:"bytes,5,opt,name=counted_cluster_id,json=countedClusterId,proto3" json:"counted_cluster_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a device that parses grants of format 3. Any other device gets such a grant in format 2,
+	// and key authorizations in format 1, each with its earlier_format_signature as the signature.
+	ReadsValidity bool `protobuf:"varint,170,opt,name=reads_validity,json=readsValidity,proto3" json:"reads_validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDeviceMandatesRequest) Reset() {
 	*x = ListDeviceMandatesRequest{}
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +165,7 @@ func (x *ListDeviceMandatesRequest) String() string {
 func (*ListDeviceMandatesRequest) ProtoMessage() {}
 
 func (x *ListDeviceMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +178,7 @@ func (x *ListDeviceMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeviceMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListDeviceMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{0}
+	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListDeviceMandatesRequest) GetPatientId() []byte {
@@ -93,11 +209,11 @@ func (x *ListDeviceMandatesRequest) GetKnownTermsHashes() [][]byte {
 	return nil
 }
 
-func (x *ListDeviceMandatesRequest) GetCountedClusterId() []byte {
+func (x *ListDeviceMandatesRequest) GetReadsValidity() bool {
 	if x != nil {
-		return x.CountedClusterId
+		return x.ReadsValidity
 	}
-	return nil
+	return false
 }
 
 type DeviceMandate struct {
@@ -112,16 +228,13 @@ type DeviceMandate struct {
 	Coverage        Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
 	RoundDurationMs uint32   `protobuf:"varint,7,opt,name=round_duration_ms,json=roundDurationMs,proto3" json:"round_duration_ms,omitempty"`
 	StudyName       string   `protobuf:"bytes,8,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
-	// The part of spent that follows the restore that replaced counted_cluster_id, or the last
-	// restore if the patient's history has no such one. 0 if the request has no counted_cluster_id.
-	SpentSinceRestore uint64 `protobuf:"varint,9,opt,name=spent_since_restore,json=spentSinceRestore,proto3" json:"spent_since_restore,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeviceMandate) Reset() {
 	*x = DeviceMandate{}
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +246,7 @@ func (x *DeviceMandate) String() string {
 func (*DeviceMandate) ProtoMessage() {}
 
 func (x *DeviceMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +259,7 @@ func (x *DeviceMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceMandate.ProtoReflect.Descriptor instead.
 func (*DeviceMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeviceMandate) GetGrant() *SignedPayload {
@@ -205,13 +318,6 @@ func (x *DeviceMandate) GetStudyName() string {
 	return ""
 }
 
-func (x *DeviceMandate) GetSpentSinceRestore() uint64 {
-	if x != nil {
-		return x.SpentSinceRestore
-	}
-	return 0
-}
-
 // ListDeviceMandatesResponse has only cluster if the patient is unknown or has no such mandate.
 type ListDeviceMandatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +334,7 @@ type ListDeviceMandatesResponse struct {
 
 func (x *ListDeviceMandatesResponse) Reset() {
 	*x = ListDeviceMandatesResponse{}
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +346,7 @@ func (x *ListDeviceMandatesResponse) String() string {
 func (*ListDeviceMandatesResponse) ProtoMessage() {}
 
 func (x *ListDeviceMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_device_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_device_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +359,7 @@ func (x *ListDeviceMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeviceMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListDeviceMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_device_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListDeviceMandatesResponse) GetPatientKey() []byte {
@@ -288,15 +394,25 @@ var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\n" +
-	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xd3\x01\n" +
+	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a\x1ffedfence/v1/device_status.proto\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xae\x01\n" +
+	"\x19ReportDeviceStatusRequest\x12\x1d\n" +
+	"\n" +
+	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x125\n" +
+	"\bstatuses\x18\x04 \x03(\v2\x19.fedfence.v1.DeviceStatusR\bstatuses\"=\n" +
+	"\x1aReportDeviceStatusResponse\x12\x1f\n" +
+	"\vis_deferred\x18\x01 \x01(\bR\n" +
+	"isDeferred\"\xd3\x01\n" +
 	"\x19ListDeviceMandatesRequest\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12,\n" +
-	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\x12,\n" +
-	"\x12counted_cluster_id\x18\x05 \x01(\fR\x10countedClusterId\"\xee\x02\n" +
+	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\x12&\n" +
+	"\x0ereads_validity\x18\xaa\x01 \x01(\bR\rreadsValidityJ\x04\b\x05\x10\x06\"\xc4\x02\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
@@ -306,16 +422,17 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12*\n" +
 	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\x12\x1d\n" +
 	"\n" +
-	"study_name\x18\b \x01(\tR\tstudyName\x12.\n" +
-	"\x13spent_since_restore\x18\t \x01(\x04R\x11spentSinceRestore\"\xf4\x01\n" +
+	"study_name\x18\b \x01(\tR\tstudyNameJ\x04\b\t\x10\n" +
+	"\"\xf4\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +
 	"\bmandates\x18\x02 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\bmandates\x122\n" +
 	"\acluster\x18\x03 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12I\n" +
-	"\x12key_authorizations\x182 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x11keyAuthorizations2v\n" +
+	"\x12key_authorizations\x182 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x11keyAuthorizations2\xdd\x01\n" +
 	"\rDeviceService\x12e\n" +
-	"\x12ListDeviceMandates\x12&.fedfence.v1.ListDeviceMandatesRequest\x1a'.fedfence.v1.ListDeviceMandatesResponseB\xb7\x01\n" +
+	"\x12ListDeviceMandates\x12&.fedfence.v1.ListDeviceMandatesRequest\x1a'.fedfence.v1.ListDeviceMandatesResponse\x12e\n" +
+	"\x12ReportDeviceStatus\x12&.fedfence.v1.ReportDeviceStatusRequest\x1a'.fedfence.v1.ReportDeviceStatusResponseB\xb7\x01\n" +
 	"\x0fcom.fedfence.v1B\x12DeviceServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -330,30 +447,36 @@ func file_fedfence_v1_device_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_device_service_proto_rawDescData
 }
 
-var file_fedfence_v1_device_service_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedfence_v1_device_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedfence_v1_device_service_proto_goTypes = []any{
-	(*ListDeviceMandatesRequest)(nil),  // 0: fedfence.v1.ListDeviceMandatesRequest
-	(*DeviceMandate)(nil),              // 1: fedfence.v1.DeviceMandate
-	(*ListDeviceMandatesResponse)(nil), // 2: fedfence.v1.ListDeviceMandatesResponse
-	(*SignedPayload)(nil),              // 3: fedfence.v1.SignedPayload
-	(*Terms)(nil),                      // 4: fedfence.v1.Terms
-	(Coverage)(0),                      // 5: fedfence.v1.Coverage
-	(*ClusterInfo)(nil),                // 6: fedfence.v1.ClusterInfo
+	(*ReportDeviceStatusRequest)(nil),  // 0: fedfence.v1.ReportDeviceStatusRequest
+	(*ReportDeviceStatusResponse)(nil), // 1: fedfence.v1.ReportDeviceStatusResponse
+	(*ListDeviceMandatesRequest)(nil),  // 2: fedfence.v1.ListDeviceMandatesRequest
+	(*DeviceMandate)(nil),              // 3: fedfence.v1.DeviceMandate
+	(*ListDeviceMandatesResponse)(nil), // 4: fedfence.v1.ListDeviceMandatesResponse
+	(*DeviceStatus)(nil),               // 5: fedfence.v1.DeviceStatus
+	(*SignedPayload)(nil),              // 6: fedfence.v1.SignedPayload
+	(*Terms)(nil),                      // 7: fedfence.v1.Terms
+	(Coverage)(0),                      // 8: fedfence.v1.Coverage
+	(*ClusterInfo)(nil),                // 9: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_device_service_proto_depIdxs = []int32{
-	3, // 0: fedfence.v1.DeviceMandate.grant:type_name -> fedfence.v1.SignedPayload
-	4, // 1: fedfence.v1.DeviceMandate.signed_terms:type_name -> fedfence.v1.Terms
-	5, // 2: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
-	1, // 3: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
-	6, // 4: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	3, // 5: fedfence.v1.ListDeviceMandatesResponse.key_authorizations:type_name -> fedfence.v1.SignedPayload
-	0, // 6: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
-	2, // 7: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: fedfence.v1.ReportDeviceStatusRequest.statuses:type_name -> fedfence.v1.DeviceStatus
+	6, // 1: fedfence.v1.DeviceMandate.grant:type_name -> fedfence.v1.SignedPayload
+	7, // 2: fedfence.v1.DeviceMandate.signed_terms:type_name -> fedfence.v1.Terms
+	8, // 3: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
+	3, // 4: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
+	9, // 5: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	6, // 6: fedfence.v1.ListDeviceMandatesResponse.key_authorizations:type_name -> fedfence.v1.SignedPayload
+	2, // 7: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
+	0, // 8: fedfence.v1.DeviceService.ReportDeviceStatus:input_type -> fedfence.v1.ReportDeviceStatusRequest
+	4, // 9: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
+	1, // 10: fedfence.v1.DeviceService.ReportDeviceStatus:output_type -> fedfence.v1.ReportDeviceStatusResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_device_service_proto_init() }
@@ -361,6 +484,7 @@ func file_fedfence_v1_device_service_proto_init() {
 	if File_fedfence_v1_device_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_device_status_proto_init()
 	file_fedfence_v1_patient_service_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
@@ -370,7 +494,7 @@ func file_fedfence_v1_device_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_device_service_proto_rawDesc), len(file_fedfence_v1_device_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,7 +24,9 @@ const (
 type ListMissingHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first models of blocks whose segments the caller has lost.
-	ModelBlocks   []*LostModel `protobuf:"bytes,1,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
+	ModelBlocks []*LostModel `protobuf:"bytes,1,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
+	// Versions whose hashes the caller has lost.
+	UnlistedRange *ModelFileRange `protobuf:"bytes,110,opt,name=unlisted_range,json=unlistedRange,proto3" json:"unlisted_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *ListMissingHistoryRequest) GetModelBlocks() []*LostModel {
 	return nil
 }
 
+func (x *ListMissingHistoryRequest) GetUnlistedRange() *ModelFileRange {
+	if x != nil {
+		return x.UnlistedRange
+	}
+	return nil
+}
+
 type ListMissingHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first 8 bytes of the SHA-256 of each segment that the replica has yet to fetch, big-endian.
@@ -73,7 +82,9 @@ type ListMissingHistoryResponse struct {
 	// For each study ID, the version from which the replica may lack model files.
 	FirstMissingVersions map[uint32]uint64 `protobuf:"bytes,2,rep,name=first_missing_versions,json=firstMissingVersions,proto3" json:"first_missing_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For each of model_blocks, bit i is set if the replica has a file for the block's model i.
-	FileMasks     []uint64 `protobuf:"fixed64,3,rep,packed,name=file_masks,json=fileMasks,proto3" json:"file_masks,omitempty"`
+	FileMasks []uint64 `protobuf:"fixed64,3,rep,packed,name=file_masks,json=fileMasks,proto3" json:"file_masks,omitempty"`
+	// The replica's files in unlisted_range.
+	UnlistedFiles *ModelFileList `protobuf:"bytes,110,opt,name=unlisted_files,json=unlistedFiles,proto3" json:"unlisted_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +136,13 @@ func (x *ListMissingHistoryResponse) GetFirstMissingVersions() map[uint32]uint64
 func (x *ListMissingHistoryResponse) GetFileMasks() []uint64 {
 	if x != nil {
 		return x.FileMasks
+	}
+	return nil
+}
+
+func (x *ListMissingHistoryResponse) GetUnlistedFiles() *ModelFileList {
+	if x != nil {
+		return x.UnlistedFiles
 	}
 	return nil
 }
@@ -552,14 +570,16 @@ var File_fedfence_v1_history_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_history_service_proto_rawDesc = "" +
 	"\n" +
-	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a\"fedfence/v1/operator_service.proto\x1a\x18fedfence/v1/record.proto\"V\n" +
+	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a(fedfence/v1/model_transfer_service.proto\x1a\"fedfence/v1/operator_service.proto\x1a\x18fedfence/v1/record.proto\"\x9a\x01\n" +
 	"\x19ListMissingHistoryRequest\x129\n" +
-	"\fmodel_blocks\x18\x01 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\"\xb1\x02\n" +
+	"\fmodel_blocks\x18\x01 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\x12B\n" +
+	"\x0eunlisted_range\x18n \x01(\v2\x1b.fedfence.v1.ModelFileRangeR\runlistedRange\"\xf4\x02\n" +
 	"\x1aListMissingHistoryResponse\x122\n" +
 	"\x15segment_hash_prefixes\x18\x01 \x03(\x06R\x13segmentHashPrefixes\x12w\n" +
 	"\x16first_missing_versions\x18\x02 \x03(\v2A.fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntryR\x14firstMissingVersions\x12\x1d\n" +
 	"\n" +
-	"file_masks\x18\x03 \x03(\x06R\tfileMasks\x1aG\n" +
+	"file_masks\x18\x03 \x03(\x06R\tfileMasks\x12A\n" +
+	"\x0eunlisted_files\x18n \x01(\v2\x1a.fedfence.v1.ModelFileListR\runlistedFiles\x1aG\n" +
 	"\x19FirstMissingVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"s\n" +
@@ -621,33 +641,37 @@ var file_fedfence_v1_history_service_proto_goTypes = []any{
 	(*CheckHistoryResponse)(nil),       // 10: fedfence.v1.CheckHistoryResponse
 	nil,                                // 11: fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
 	(*LostModel)(nil),                  // 12: fedfence.v1.LostModel
-	(*HistoryLoss)(nil),                // 13: fedfence.v1.HistoryLoss
-	(*ReplicaStatus)(nil),              // 14: fedfence.v1.ReplicaStatus
+	(*ModelFileRange)(nil),             // 13: fedfence.v1.ModelFileRange
+	(*ModelFileList)(nil),              // 14: fedfence.v1.ModelFileList
+	(*HistoryLoss)(nil),                // 15: fedfence.v1.HistoryLoss
+	(*ReplicaStatus)(nil),              // 16: fedfence.v1.ReplicaStatus
 }
 var file_fedfence_v1_history_service_proto_depIdxs = []int32{
 	12, // 0: fedfence.v1.ListMissingHistoryRequest.model_blocks:type_name -> fedfence.v1.LostModel
-	11, // 1: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
-	12, // 2: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
-	2,  // 3: fedfence.v1.ListLostHistoryResponse.segments:type_name -> fedfence.v1.LostSegment
-	12, // 4: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
-	12, // 5: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
-	13, // 6: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
-	14, // 7: fedfence.v1.CheckHistoryResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	0,  // 8: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
-	3,  // 9: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
-	5,  // 10: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
-	9,  // 11: fedfence.v1.HistoryService.CheckHistory:input_type -> fedfence.v1.CheckHistoryRequest
-	7,  // 12: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
-	1,  // 13: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
-	4,  // 14: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
-	6,  // 15: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
-	10, // 16: fedfence.v1.HistoryService.CheckHistory:output_type -> fedfence.v1.CheckHistoryResponse
-	8,  // 17: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 1: fedfence.v1.ListMissingHistoryRequest.unlisted_range:type_name -> fedfence.v1.ModelFileRange
+	11, // 2: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
+	14, // 3: fedfence.v1.ListMissingHistoryResponse.unlisted_files:type_name -> fedfence.v1.ModelFileList
+	12, // 4: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
+	2,  // 5: fedfence.v1.ListLostHistoryResponse.segments:type_name -> fedfence.v1.LostSegment
+	12, // 6: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
+	12, // 7: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
+	15, // 8: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
+	16, // 9: fedfence.v1.CheckHistoryResponse.status:type_name -> fedfence.v1.ReplicaStatus
+	0,  // 10: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
+	3,  // 11: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
+	5,  // 12: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
+	9,  // 13: fedfence.v1.HistoryService.CheckHistory:input_type -> fedfence.v1.CheckHistoryRequest
+	7,  // 14: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
+	1,  // 15: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
+	4,  // 16: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
+	6,  // 17: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
+	10, // 18: fedfence.v1.HistoryService.CheckHistory:output_type -> fedfence.v1.CheckHistoryResponse
+	8,  // 19: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_history_service_proto_init() }
@@ -655,6 +679,7 @@ func file_fedfence_v1_history_service_proto_init() {
 	if File_fedfence_v1_history_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_model_transfer_service_proto_init()
 	file_fedfence_v1_operator_service_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_history_service_proto_msgTypes[9].OneofWrappers = []any{}

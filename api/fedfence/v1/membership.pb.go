@@ -25,11 +25,13 @@ const (
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Name in the replica's credential. It outlives Raft IDs.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	RaftId        uint64 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Voter         bool   `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
+	Name        string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address     string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	RaftId      uint64 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Voter       bool   `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
+	// Set only in status and heartbeat responses, and never stored. Empty if the replica has reported none.
+	Site          string `protobuf:"bytes,200,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Member) GetVoter() bool {
 		return x.Voter
 	}
 	return false
+}
+
+func (x *Member) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type Membership struct {
@@ -168,7 +177,14 @@ type AggregatorPresence struct {
 	// The studies whose rounds this aggregator has recently failed to publish.
 	DeclinedStudyIds []uint32 `protobuf:"varint,72,rep,packed,name=declined_study_ids,json=declinedStudyIds,proto3" json:"declined_study_ids,omitempty"`
 	// The aggregators that answer this one, but whose sums it has recently failed to collect.
-	SlowPeers     []string `protobuf:"bytes,73,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	SlowPeers []string `protobuf:"bytes,73,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	// Random for each start. 0 in a release without mirrors.
+	ProcessId uint64 `protobuf:"varint,140,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The aggregator is shutting down: its mirrors adopt its updates, and it takes no copies.
+	IsDraining bool   `protobuf:"varint,141,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	Site       string `protobuf:"bytes,200,opt,name=site,proto3" json:"site,omitempty"`
+	// The aggregators to which this one measures a round trip above the supported 500 ms.
+	DistantPeers  []string `protobuf:"bytes,201,rep,name=distant_peers,json=distantPeers,proto3" json:"distant_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +310,34 @@ func (x *AggregatorPresence) GetSlowPeers() []string {
 	return nil
 }
 
+func (x *AggregatorPresence) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *AggregatorPresence) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *AggregatorPresence) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AggregatorPresence) GetDistantPeers() []string {
+	if x != nil {
+		return x.DistantPeers
+	}
+	return nil
+}
+
 // ResourceLimit is the throughput that an aggregator measured while a resource was saturated.
 type ResourceLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -357,20 +401,75 @@ func (x *ResourceLimit) GetUnsaturatedMs() uint32 {
 	return 0
 }
 
+// LeaderPreference is where the operator wants the leader. It is not in the ledger: replicas adopt the one with the highest sequence.
+type LeaderPreference struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Names of sites or replicas, the most preferred first. Among equally preferred voters, the one with the lowest write latency leads.
+	Targets       []string `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderPreference) Reset() {
+	*x = LeaderPreference{}
+	mi := &file_fedfence_v1_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderPreference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderPreference) ProtoMessage() {}
+
+func (x *LeaderPreference) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderPreference.ProtoReflect.Descriptor instead.
+func (*LeaderPreference) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaderPreference) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LeaderPreference) GetTargets() []string {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 var File_fedfence_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedfence/v1/membership.proto\x12\vfedfence.v1\"\x87\x01\n" +
+	"\x1cfedfence/v1/membership.proto\x12\vfedfence.v1\"\x9c\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05voter\x18\x05 \x01(\bR\x05voter\";\n" +
+	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x13\n" +
+	"\x04site\x18\xc8\x01 \x01(\tR\x04site\";\n" +
 	"\n" +
 	"Membership\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb3\x04\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb0\x05\n" +
 	"\x12AggregatorPresence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
@@ -386,11 +485,20 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x11unreachable_peers\x18G \x03(\tR\x10unreachablePeers\x12,\n" +
 	"\x12declined_study_ids\x18H \x03(\rR\x10declinedStudyIds\x12\x1d\n" +
 	"\n" +
-	"slow_peers\x18I \x03(\tR\tslowPeers\"m\n" +
+	"slow_peers\x18I \x03(\tR\tslowPeers\x12\x1e\n" +
+	"\n" +
+	"process_id\x18\x8c\x01 \x01(\x04R\tprocessId\x12 \n" +
+	"\vis_draining\x18\x8d\x01 \x01(\bR\n" +
+	"isDraining\x12\x13\n" +
+	"\x04site\x18\xc8\x01 \x01(\tR\x04site\x12$\n" +
+	"\rdistant_peers\x18\xc9\x01 \x03(\tR\fdistantPeers\"m\n" +
 	"\rResourceLimit\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +
 	"\fsaturated_ms\x18\x02 \x01(\rR\vsaturatedMs\x12%\n" +
-	"\x0eunsaturated_ms\x18\x03 \x01(\rR\runsaturatedMsB\xb4\x01\n" +
+	"\x0eunsaturated_ms\x18\x03 \x01(\rR\runsaturatedMs\"H\n" +
+	"\x10LeaderPreference\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\atargets\x18\x02 \x03(\tR\atargetsB\xb4\x01\n" +
 	"\x0fcom.fedfence.v1B\x0fMembershipProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -405,12 +513,13 @@ func file_fedfence_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_membership_proto_rawDescData
 }
 
-var file_fedfence_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedfence_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fedfence_v1_membership_proto_goTypes = []any{
 	(*Member)(nil),             // 0: fedfence.v1.Member
 	(*Membership)(nil),         // 1: fedfence.v1.Membership
 	(*AggregatorPresence)(nil), // 2: fedfence.v1.AggregatorPresence
 	(*ResourceLimit)(nil),      // 3: fedfence.v1.ResourceLimit
+	(*LeaderPreference)(nil),   // 4: fedfence.v1.LeaderPreference
 }
 var file_fedfence_v1_membership_proto_depIdxs = []int32{
 	0, // 0: fedfence.v1.Membership.members:type_name -> fedfence.v1.Member
@@ -434,7 +543,7 @@ func file_fedfence_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_membership_proto_rawDesc), len(file_fedfence_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -211,6 +211,8 @@ type FetchModelRequest struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// That of the caller's object store, or empty if it has none. A replica with another one also reads that.
 	ObjectStoreId *string `protobuf:"bytes,3,opt,name=object_store_id,json=objectStoreId,proto3,oneof" json:"object_store_id,omitempty"`
+	// Replaces version, for a model that only lost segments list.
+	File          *ModelFile `protobuf:"bytes,110,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,196 @@ func (x *FetchModelRequest) GetObjectStoreId() string {
 	return ""
 }
 
+func (x *FetchModelRequest) GetFile() *ModelFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+// ModelFile is the name of a study's model file. It may be that of an unpublished candidate.
+type ModelFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of round and rollback_version is above 0.
+	Round           uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	RollbackVersion uint64 `protobuf:"varint,2,opt,name=rollback_version,json=rollbackVersion,proto3" json:"rollback_version,omitempty"`
+	Hash            []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ModelFile) Reset() {
+	*x = ModelFile{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelFile) ProtoMessage() {}
+
+func (x *ModelFile) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelFile.ProtoReflect.Descriptor instead.
+func (*ModelFile) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ModelFile) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ModelFile) GetRollbackVersion() uint64 {
+	if x != nil {
+		return x.RollbackVersion
+	}
+	return 0
+}
+
+func (x *ModelFile) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// ModelFileRange selects the files of a study's rounds and rollbacks. The bounds are included.
+type ModelFileRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	FirstRound    uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	FirstVersion  uint64                 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelFileRange) Reset() {
+	*x = ModelFileRange{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelFileRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelFileRange) ProtoMessage() {}
+
+func (x *ModelFileRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelFileRange.ProtoReflect.Descriptor instead.
+func (*ModelFileRange) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ModelFileRange) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *ModelFileRange) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *ModelFileRange) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *ModelFileRange) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *ModelFileRange) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+type ModelFileList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*ModelFile           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelFileList) Reset() {
+	*x = ModelFileList{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelFileList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelFileList) ProtoMessage() {}
+
+func (x *ModelFileList) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelFileList.ProtoReflect.Descriptor instead.
+func (*ModelFileList) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ModelFileList) GetFiles() []*ModelFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type FetchModelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Model         []byte                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
@@ -275,7 +467,7 @@ type FetchModelResponse struct {
 
 func (x *FetchModelResponse) Reset() {
 	*x = FetchModelResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +479,7 @@ func (x *FetchModelResponse) String() string {
 func (*FetchModelResponse) ProtoMessage() {}
 
 func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +492,7 @@ func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchModelResponse.ProtoReflect.Descriptor instead.
 func (*FetchModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FetchModelResponse) GetModel() []byte {
@@ -323,7 +515,7 @@ type FetchSegmentRequest struct {
 
 func (x *FetchSegmentRequest) Reset() {
 	*x = FetchSegmentRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +527,7 @@ func (x *FetchSegmentRequest) String() string {
 func (*FetchSegmentRequest) ProtoMessage() {}
 
 func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +540,7 @@ func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentRequest.ProtoReflect.Descriptor instead.
 func (*FetchSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FetchSegmentRequest) GetHash() []byte {
@@ -381,7 +573,7 @@ type FetchSegmentResponse struct {
 
 func (x *FetchSegmentResponse) Reset() {
 	*x = FetchSegmentResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +585,7 @@ func (x *FetchSegmentResponse) String() string {
 func (*FetchSegmentResponse) ProtoMessage() {}
 
 func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +598,7 @@ func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentResponse.ProtoReflect.Descriptor instead.
 func (*FetchSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchSegmentResponse) GetData() []byte {
@@ -432,12 +624,27 @@ const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"study_name\x18\x01 \x01(\tR\tstudyName\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\fR\x05model\"M\n" +
 	"\x19StageInitialModelResponse\x120\n" +
-	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder\"\x89\x01\n" +
+	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder\"\xb5\x01\n" +
 	"\x11FetchModelRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
-	"\x0fobject_store_id\x18\x03 \x01(\tH\x00R\robjectStoreId\x88\x01\x01B\x12\n" +
-	"\x10_object_store_id\"*\n" +
+	"\x0fobject_store_id\x18\x03 \x01(\tH\x00R\robjectStoreId\x88\x01\x01\x12*\n" +
+	"\x04file\x18n \x01(\v2\x16.fedfence.v1.ModelFileR\x04fileB\x12\n" +
+	"\x10_object_store_id\"`\n" +
+	"\tModelFile\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
+	"\x10rollback_version\x18\x02 \x01(\x04R\x0frollbackVersion\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xb3\x01\n" +
+	"\x0eModelFileRange\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1f\n" +
+	"\vfirst_round\x18\x02 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\x12#\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\x12!\n" +
+	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\"=\n" +
+	"\rModelFileList\x12,\n" +
+	"\x05files\x18\x01 \x03(\v2\x16.fedfence.v1.ModelFileR\x05files\"*\n" +
 	"\x12FetchModelResponse\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\fR\x05model\"\x82\x01\n" +
 	"\x13FetchSegmentRequest\x12\x12\n" +
@@ -467,33 +674,38 @@ func file_fedfence_v1_model_transfer_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_model_transfer_service_proto_rawDescData
 }
 
-var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedfence_v1_model_transfer_service_proto_goTypes = []any{
 	(*CheckDiskSpaceRequest)(nil),     // 0: fedfence.v1.CheckDiskSpaceRequest
 	(*CheckDiskSpaceResponse)(nil),    // 1: fedfence.v1.CheckDiskSpaceResponse
 	(*StageInitialModelRequest)(nil),  // 2: fedfence.v1.StageInitialModelRequest
 	(*StageInitialModelResponse)(nil), // 3: fedfence.v1.StageInitialModelResponse
 	(*FetchModelRequest)(nil),         // 4: fedfence.v1.FetchModelRequest
-	(*FetchModelResponse)(nil),        // 5: fedfence.v1.FetchModelResponse
-	(*FetchSegmentRequest)(nil),       // 6: fedfence.v1.FetchSegmentRequest
-	(*FetchSegmentResponse)(nil),      // 7: fedfence.v1.FetchSegmentResponse
-	(*ModelHolder)(nil),               // 8: fedfence.v1.ModelHolder
+	(*ModelFile)(nil),                 // 5: fedfence.v1.ModelFile
+	(*ModelFileRange)(nil),            // 6: fedfence.v1.ModelFileRange
+	(*ModelFileList)(nil),             // 7: fedfence.v1.ModelFileList
+	(*FetchModelResponse)(nil),        // 8: fedfence.v1.FetchModelResponse
+	(*FetchSegmentRequest)(nil),       // 9: fedfence.v1.FetchSegmentRequest
+	(*FetchSegmentResponse)(nil),      // 10: fedfence.v1.FetchSegmentResponse
+	(*ModelHolder)(nil),               // 11: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_model_transfer_service_proto_depIdxs = []int32{
-	8, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	2, // 1: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
-	4, // 2: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
-	6, // 3: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
-	0, // 4: fedfence.v1.ModelTransferService.CheckDiskSpace:input_type -> fedfence.v1.CheckDiskSpaceRequest
-	3, // 5: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
-	5, // 6: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
-	7, // 7: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
-	1, // 8: fedfence.v1.ModelTransferService.CheckDiskSpace:output_type -> fedfence.v1.CheckDiskSpaceResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	11, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	5,  // 1: fedfence.v1.FetchModelRequest.file:type_name -> fedfence.v1.ModelFile
+	5,  // 2: fedfence.v1.ModelFileList.files:type_name -> fedfence.v1.ModelFile
+	2,  // 3: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
+	4,  // 4: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
+	9,  // 5: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
+	0,  // 6: fedfence.v1.ModelTransferService.CheckDiskSpace:input_type -> fedfence.v1.CheckDiskSpaceRequest
+	3,  // 7: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
+	8,  // 8: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
+	10, // 9: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
+	1,  // 10: fedfence.v1.ModelTransferService.CheckDiskSpace:output_type -> fedfence.v1.CheckDiskSpaceResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_model_transfer_service_proto_init() }
@@ -503,14 +715,14 @@ func file_fedfence_v1_model_transfer_service_proto_init() {
 	}
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_model_transfer_service_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fedfence_v1_model_transfer_service_proto_msgTypes[6].OneofWrappers = []any{}
+	file_fedfence_v1_model_transfer_service_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_model_transfer_service_proto_rawDesc), len(file_fedfence_v1_model_transfer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,7 +25,7 @@ const (
 type NodeRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// By the certificate authority: see docs/device-protocol.md.
+	// By the certificate authority: see docs/reference/device-protocol.md.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -68,9 +68,13 @@ type ReplicaStatus struct {
 	// That of the role's secret which the replica uses.
 	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
 	// That of the certificate which the replica uses, big-endian.
-	CertificateSerialNumber []byte `protobuf:"bytes,61,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	CertificateSerialNumber []byte            `protobuf:"bytes,61,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
+	LogArchive              *LogArchiveStatus `protobuf:"bytes,110,opt,name=log_archive,json=logArchive,proto3" json:"log_archive,omitempty"`
+	// The members whose probes arrive.
+	RoundTrips       []*PeerRoundTrip  `protobuf:"bytes,200,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	LeaderPreference *LeaderPreference `protobuf:"bytes,201,opt,name=leader_preference,json=leaderPreference,proto3" json:"leader_preference,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -292,6 +296,108 @@ func (x *ReplicaStatus) GetCertificateSerialNumber() []byte {
 	return nil
 }
 
+func (x *ReplicaStatus) GetLogArchive() *LogArchiveStatus {
+	if x != nil {
+		return x.LogArchive
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetRoundTrips() []*PeerRoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLeaderPreference() *LeaderPreference {
+	if x != nil {
+		return x.LeaderPreference
+	}
+	return nil
+}
+
+// LogArchiveStatus is one replica's view of the log archive.
+type LogArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory or bucket in the replica's archive.json, or empty if it has none.
+	Location string           `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	State    *LogArchiveState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The archive has every record through this position, with its model.
+	ArchivedPosition uint64 `protobuf:"varint,3,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
+	// How long the first record after archived_position has waited.
+	LagMs int64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// Why the replica cannot use the archive now, or empty.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogArchiveStatus) Reset() {
+	*x = LogArchiveStatus{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogArchiveStatus) ProtoMessage() {}
+
+func (x *LogArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogArchiveStatus.ProtoReflect.Descriptor instead.
+func (*LogArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogArchiveStatus) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *LogArchiveStatus) GetState() *LogArchiveState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *LogArchiveStatus) GetArchivedPosition() uint64 {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type GetReplicaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -300,7 +406,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +418,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +431,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{2}
 }
 
 type GetReplicaStatusResponse struct {
@@ -337,7 +443,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +455,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +468,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetReplicaStatusResponse) GetStatus() *ReplicaStatus {
@@ -380,7 +486,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +498,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +511,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{4}
 }
 
 type GetClusterStatusResponse struct {
@@ -424,7 +530,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +542,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +555,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetClusterStatusResponse) GetPosition() uint64 {
@@ -504,7 +610,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +622,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +635,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -554,7 +660,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +672,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +685,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{7}
 }
 
 type RemoveMemberRequest struct {
@@ -593,7 +699,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +711,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +724,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -643,7 +749,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +761,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +774,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{9}
 }
 
 type RevokeCredentialRequest struct {
@@ -685,7 +791,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +803,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +816,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeCredentialRequest) GetRequestId() []byte {
@@ -742,7 +848,7 @@ type RevokeCredentialResponse struct {
 
 func (x *RevokeCredentialResponse) Reset() {
 	*x = RevokeCredentialResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +860,7 @@ func (x *RevokeCredentialResponse) String() string {
 func (*RevokeCredentialResponse) ProtoMessage() {}
 
 func (x *RevokeCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +873,7 @@ func (x *RevokeCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{11}
 }
 
 type ListRevokedCredentialsRequest struct {
@@ -780,7 +886,7 @@ type ListRevokedCredentialsRequest struct {
 
 func (x *ListRevokedCredentialsRequest) Reset() {
 	*x = ListRevokedCredentialsRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +898,7 @@ func (x *ListRevokedCredentialsRequest) String() string {
 func (*ListRevokedCredentialsRequest) ProtoMessage() {}
 
 func (x *ListRevokedCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +911,7 @@ func (x *ListRevokedCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRevokedCredentialsRequest) GetFirstSerialNumber() []byte {
@@ -828,7 +934,7 @@ type ListRevokedCredentialsResponse struct {
 
 func (x *ListRevokedCredentialsResponse) Reset() {
 	*x = ListRevokedCredentialsResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +946,7 @@ func (x *ListRevokedCredentialsResponse) String() string {
 func (*ListRevokedCredentialsResponse) ProtoMessage() {}
 
 func (x *ListRevokedCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +959,7 @@ func (x *ListRevokedCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRevokedCredentialsResponse) GetNextSerialNumber() []byte {
@@ -888,7 +994,7 @@ type RevokedHolder struct {
 
 func (x *RevokedHolder) Reset() {
 	*x = RevokedHolder{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1006,7 @@ func (x *RevokedHolder) String() string {
 func (*RevokedHolder) ProtoMessage() {}
 
 func (x *RevokedHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1019,7 @@ func (x *RevokedHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedHolder.ProtoReflect.Descriptor instead.
 func (*RevokedHolder) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokedHolder) GetHolder() string {
@@ -940,7 +1046,7 @@ type RegisterCredentialRequest struct {
 
 func (x *RegisterCredentialRequest) Reset() {
 	*x = RegisterCredentialRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1058,7 @@ func (x *RegisterCredentialRequest) String() string {
 func (*RegisterCredentialRequest) ProtoMessage() {}
 
 func (x *RegisterCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1071,7 @@ func (x *RegisterCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RegisterCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegisterCredentialRequest) GetRequestId() []byte {
@@ -990,7 +1096,7 @@ type RegisterCredentialResponse struct {
 
 func (x *RegisterCredentialResponse) Reset() {
 	*x = RegisterCredentialResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1108,7 @@ func (x *RegisterCredentialResponse) String() string {
 func (*RegisterCredentialResponse) ProtoMessage() {}
 
 func (x *RegisterCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1121,7 @@ func (x *RegisterCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterCredentialResponse.ProtoReflect.Descriptor instead.
 func (*RegisterCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{16}
 }
 
 type MarkBenchmarkClusterRequest struct {
@@ -1027,7 +1133,7 @@ type MarkBenchmarkClusterRequest struct {
 
 func (x *MarkBenchmarkClusterRequest) Reset() {
 	*x = MarkBenchmarkClusterRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1145,7 @@ func (x *MarkBenchmarkClusterRequest) String() string {
 func (*MarkBenchmarkClusterRequest) ProtoMessage() {}
 
 func (x *MarkBenchmarkClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1158,7 @@ func (x *MarkBenchmarkClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkClusterRequest.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkBenchmarkClusterRequest) GetRequestId() []byte {
@@ -1070,7 +1176,7 @@ type MarkBenchmarkClusterResponse struct {
 
 func (x *MarkBenchmarkClusterResponse) Reset() {
 	*x = MarkBenchmarkClusterResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1188,7 @@ func (x *MarkBenchmarkClusterResponse) String() string {
 func (*MarkBenchmarkClusterResponse) ProtoMessage() {}
 
 func (x *MarkBenchmarkClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,14 +1201,149 @@ func (x *MarkBenchmarkClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkClusterResponse.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkClusterResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{18}
+}
+
+type PeerRoundTrip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The shortest of the last seconds.
+	RoundTripUs   uint64 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRoundTrip) Reset() {
+	*x = PeerRoundTrip{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRoundTrip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRoundTrip) ProtoMessage() {}
+
+func (x *PeerRoundTrip) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRoundTrip.ProtoReflect.Descriptor instead.
+func (*PeerRoundTrip) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PeerRoundTrip) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerRoundTrip) GetRoundTripUs() uint64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+type SetLeaderPreferenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LeaderPreference. Each must name a voter, or the site of one.
+	Targets       []string `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLeaderPreferenceRequest) Reset() {
+	*x = SetLeaderPreferenceRequest{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderPreferenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderPreferenceRequest) ProtoMessage() {}
+
+func (x *SetLeaderPreferenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderPreferenceRequest.ProtoReflect.Descriptor instead.
+func (*SetLeaderPreferenceRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetLeaderPreferenceRequest) GetTargets() []string {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+type SetLeaderPreferenceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLeaderPreferenceResponse) Reset() {
+	*x = SetLeaderPreferenceResponse{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderPreferenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderPreferenceResponse) ProtoMessage() {}
+
+func (x *SetLeaderPreferenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderPreferenceResponse.ProtoReflect.Descriptor instead.
+func (*SetLeaderPreferenceResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{21}
 }
 
 var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xea\b\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xb5\n" +
+	"\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -1131,7 +1372,18 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x0ffiles_unchecked\x18\x1e \x01(\bR\x0efilesUnchecked\x12#\n" +
 	"\rdisk_reserved\x18\x1f \x01(\bR\fdiskReserved\x12+\n" +
 	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12:\n" +
-	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\"\x19\n" +
+	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\x12>\n" +
+	"\vlog_archive\x18n \x01(\v2\x1d.fedfence.v1.LogArchiveStatusR\n" +
+	"logArchive\x12<\n" +
+	"\vround_trips\x18\xc8\x01 \x03(\v2\x1a.fedfence.v1.PeerRoundTripR\n" +
+	"roundTrips\x12K\n" +
+	"\x11leader_preference\x18\xc9\x01 \x01(\v2\x1d.fedfence.v1.LeaderPreferenceR\x10leaderPreference\"\xbc\x01\n" +
+	"\x10LogArchiveStatus\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x122\n" +
+	"\x05state\x18\x02 \x01(\v2\x1c.fedfence.v1.LogArchiveStateR\x05state\x12+\n" +
+	"\x11archived_position\x18\x03 \x01(\x04R\x10archivedPosition\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\x03R\x05lagMs\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +
@@ -1176,12 +1428,19 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x1bMarkBenchmarkClusterRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\"\x1e\n" +
-	"\x1cMarkBenchmarkClusterResponse2\x9c\x06\n" +
+	"\x1cMarkBenchmarkClusterResponse\"G\n" +
+	"\rPeerRoundTrip\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\rround_trip_us\x18\x02 \x01(\x04R\vroundTripUs\"6\n" +
+	"\x1aSetLeaderPreferenceRequest\x12\x18\n" +
+	"\atargets\x18\x01 \x03(\tR\atargets\"\x1d\n" +
+	"\x1bSetLeaderPreferenceResponse2\x86\a\n" +
 	"\x0fOperatorService\x12_\n" +
 	"\x10GetReplicaStatus\x12$.fedfence.v1.GetReplicaStatusRequest\x1a%.fedfence.v1.GetReplicaStatusResponse\x12_\n" +
 	"\x10GetClusterStatus\x12$.fedfence.v1.GetClusterStatusRequest\x1a%.fedfence.v1.GetClusterStatusResponse\x12J\n" +
 	"\tAddMember\x12\x1d.fedfence.v1.AddMemberRequest\x1a\x1e.fedfence.v1.AddMemberResponse\x12S\n" +
-	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponse\x12_\n" +
+	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponse\x12h\n" +
+	"\x13SetLeaderPreference\x12'.fedfence.v1.SetLeaderPreferenceRequest\x1a(.fedfence.v1.SetLeaderPreferenceResponse\x12_\n" +
 	"\x10RevokeCredential\x12$.fedfence.v1.RevokeCredentialRequest\x1a%.fedfence.v1.RevokeCredentialResponse\x12q\n" +
 	"\x16ListRevokedCredentials\x12*.fedfence.v1.ListRevokedCredentialsRequest\x1a+.fedfence.v1.ListRevokedCredentialsResponse\x12e\n" +
 	"\x12RegisterCredential\x12&.fedfence.v1.RegisterCredentialRequest\x1a'.fedfence.v1.RegisterCredentialResponse\x12k\n" +
@@ -1200,58 +1459,70 @@ func file_fedfence_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_operator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fedfence_v1_operator_service_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                  // 0: fedfence.v1.ReplicaStatus
-	(*GetReplicaStatusRequest)(nil),        // 1: fedfence.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),       // 2: fedfence.v1.GetReplicaStatusResponse
-	(*GetClusterStatusRequest)(nil),        // 3: fedfence.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),       // 4: fedfence.v1.GetClusterStatusResponse
-	(*AddMemberRequest)(nil),               // 5: fedfence.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 6: fedfence.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),            // 7: fedfence.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),           // 8: fedfence.v1.RemoveMemberResponse
-	(*RevokeCredentialRequest)(nil),        // 9: fedfence.v1.RevokeCredentialRequest
-	(*RevokeCredentialResponse)(nil),       // 10: fedfence.v1.RevokeCredentialResponse
-	(*ListRevokedCredentialsRequest)(nil),  // 11: fedfence.v1.ListRevokedCredentialsRequest
-	(*ListRevokedCredentialsResponse)(nil), // 12: fedfence.v1.ListRevokedCredentialsResponse
-	(*RevokedHolder)(nil),                  // 13: fedfence.v1.RevokedHolder
-	(*RegisterCredentialRequest)(nil),      // 14: fedfence.v1.RegisterCredentialRequest
-	(*RegisterCredentialResponse)(nil),     // 15: fedfence.v1.RegisterCredentialResponse
-	(*MarkBenchmarkClusterRequest)(nil),    // 16: fedfence.v1.MarkBenchmarkClusterRequest
-	(*MarkBenchmarkClusterResponse)(nil),   // 17: fedfence.v1.MarkBenchmarkClusterResponse
-	(*Member)(nil),                         // 18: fedfence.v1.Member
-	(*AggregatorPresence)(nil),             // 19: fedfence.v1.AggregatorPresence
-	(*Credential)(nil),                     // 20: fedfence.v1.Credential
+	(*LogArchiveStatus)(nil),               // 1: fedfence.v1.LogArchiveStatus
+	(*GetReplicaStatusRequest)(nil),        // 2: fedfence.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),       // 3: fedfence.v1.GetReplicaStatusResponse
+	(*GetClusterStatusRequest)(nil),        // 4: fedfence.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),       // 5: fedfence.v1.GetClusterStatusResponse
+	(*AddMemberRequest)(nil),               // 6: fedfence.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 7: fedfence.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),            // 8: fedfence.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 9: fedfence.v1.RemoveMemberResponse
+	(*RevokeCredentialRequest)(nil),        // 10: fedfence.v1.RevokeCredentialRequest
+	(*RevokeCredentialResponse)(nil),       // 11: fedfence.v1.RevokeCredentialResponse
+	(*ListRevokedCredentialsRequest)(nil),  // 12: fedfence.v1.ListRevokedCredentialsRequest
+	(*ListRevokedCredentialsResponse)(nil), // 13: fedfence.v1.ListRevokedCredentialsResponse
+	(*RevokedHolder)(nil),                  // 14: fedfence.v1.RevokedHolder
+	(*RegisterCredentialRequest)(nil),      // 15: fedfence.v1.RegisterCredentialRequest
+	(*RegisterCredentialResponse)(nil),     // 16: fedfence.v1.RegisterCredentialResponse
+	(*MarkBenchmarkClusterRequest)(nil),    // 17: fedfence.v1.MarkBenchmarkClusterRequest
+	(*MarkBenchmarkClusterResponse)(nil),   // 18: fedfence.v1.MarkBenchmarkClusterResponse
+	(*PeerRoundTrip)(nil),                  // 19: fedfence.v1.PeerRoundTrip
+	(*SetLeaderPreferenceRequest)(nil),     // 20: fedfence.v1.SetLeaderPreferenceRequest
+	(*SetLeaderPreferenceResponse)(nil),    // 21: fedfence.v1.SetLeaderPreferenceResponse
+	(*Member)(nil),                         // 22: fedfence.v1.Member
+	(*LeaderPreference)(nil),               // 23: fedfence.v1.LeaderPreference
+	(*LogArchiveState)(nil),                // 24: fedfence.v1.LogArchiveState
+	(*AggregatorPresence)(nil),             // 25: fedfence.v1.AggregatorPresence
+	(*Credential)(nil),                     // 26: fedfence.v1.Credential
 }
 var file_fedfence_v1_operator_service_proto_depIdxs = []int32{
-	18, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
-	0,  // 1: fedfence.v1.GetReplicaStatusResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	18, // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
-	19, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	13, // 4: fedfence.v1.ListRevokedCredentialsResponse.holders:type_name -> fedfence.v1.RevokedHolder
-	20, // 5: fedfence.v1.RegisterCredentialRequest.credential:type_name -> fedfence.v1.Credential
-	1,  // 6: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
-	3,  // 7: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
-	5,  // 8: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
-	7,  // 9: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
-	9,  // 10: fedfence.v1.OperatorService.RevokeCredential:input_type -> fedfence.v1.RevokeCredentialRequest
-	11, // 11: fedfence.v1.OperatorService.ListRevokedCredentials:input_type -> fedfence.v1.ListRevokedCredentialsRequest
-	14, // 12: fedfence.v1.OperatorService.RegisterCredential:input_type -> fedfence.v1.RegisterCredentialRequest
-	16, // 13: fedfence.v1.OperatorService.MarkBenchmarkCluster:input_type -> fedfence.v1.MarkBenchmarkClusterRequest
-	2,  // 14: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
-	4,  // 15: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
-	6,  // 16: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
-	8,  // 17: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
-	10, // 18: fedfence.v1.OperatorService.RevokeCredential:output_type -> fedfence.v1.RevokeCredentialResponse
-	12, // 19: fedfence.v1.OperatorService.ListRevokedCredentials:output_type -> fedfence.v1.ListRevokedCredentialsResponse
-	15, // 20: fedfence.v1.OperatorService.RegisterCredential:output_type -> fedfence.v1.RegisterCredentialResponse
-	17, // 21: fedfence.v1.OperatorService.MarkBenchmarkCluster:output_type -> fedfence.v1.MarkBenchmarkClusterResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	22, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
+	1,  // 1: fedfence.v1.ReplicaStatus.log_archive:type_name -> fedfence.v1.LogArchiveStatus
+	19, // 2: fedfence.v1.ReplicaStatus.round_trips:type_name -> fedfence.v1.PeerRoundTrip
+	23, // 3: fedfence.v1.ReplicaStatus.leader_preference:type_name -> fedfence.v1.LeaderPreference
+	24, // 4: fedfence.v1.LogArchiveStatus.state:type_name -> fedfence.v1.LogArchiveState
+	0,  // 5: fedfence.v1.GetReplicaStatusResponse.status:type_name -> fedfence.v1.ReplicaStatus
+	22, // 6: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
+	25, // 7: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	14, // 8: fedfence.v1.ListRevokedCredentialsResponse.holders:type_name -> fedfence.v1.RevokedHolder
+	26, // 9: fedfence.v1.RegisterCredentialRequest.credential:type_name -> fedfence.v1.Credential
+	2,  // 10: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
+	4,  // 11: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
+	6,  // 12: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
+	8,  // 13: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
+	20, // 14: fedfence.v1.OperatorService.SetLeaderPreference:input_type -> fedfence.v1.SetLeaderPreferenceRequest
+	10, // 15: fedfence.v1.OperatorService.RevokeCredential:input_type -> fedfence.v1.RevokeCredentialRequest
+	12, // 16: fedfence.v1.OperatorService.ListRevokedCredentials:input_type -> fedfence.v1.ListRevokedCredentialsRequest
+	15, // 17: fedfence.v1.OperatorService.RegisterCredential:input_type -> fedfence.v1.RegisterCredentialRequest
+	17, // 18: fedfence.v1.OperatorService.MarkBenchmarkCluster:input_type -> fedfence.v1.MarkBenchmarkClusterRequest
+	3,  // 19: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
+	5,  // 20: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
+	7,  // 21: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
+	9,  // 22: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
+	21, // 23: fedfence.v1.OperatorService.SetLeaderPreference:output_type -> fedfence.v1.SetLeaderPreferenceResponse
+	11, // 24: fedfence.v1.OperatorService.RevokeCredential:output_type -> fedfence.v1.RevokeCredentialResponse
+	13, // 25: fedfence.v1.OperatorService.ListRevokedCredentials:output_type -> fedfence.v1.ListRevokedCredentialsResponse
+	16, // 26: fedfence.v1.OperatorService.RegisterCredential:output_type -> fedfence.v1.RegisterCredentialResponse
+	18, // 27: fedfence.v1.OperatorService.MarkBenchmarkCluster:output_type -> fedfence.v1.MarkBenchmarkClusterResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_operator_service_proto_init() }
@@ -1267,7 +1538,7 @@ func file_fedfence_v1_operator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_operator_service_proto_rawDesc), len(file_fedfence_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

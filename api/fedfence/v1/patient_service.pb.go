@@ -156,20 +156,23 @@ const (
 	RevocationKind_REVOCATION_KIND_ACCOUNT_CLOSURE RevocationKind = 60
 	// Only with omits_contributions: the replica cannot obtain the record, so the kind and the nonce are unknown.
 	RevocationKind_REVOCATION_KIND_RECORD_UNAVAILABLE RevocationKind = 61
+	// The patient removed a device that the mandate names. One removal is listed once for each mandate that it ended.
+	RevocationKind_REVOCATION_KIND_DEVICE_REMOVAL RevocationKind = 100
 )
 
 // Enum value maps for RevocationKind.
 var (
 	RevocationKind_name = map[int32]string{
-		0:  "REVOCATION_KIND_UNSPECIFIED",
-		1:  "REVOCATION_KIND_PATIENT",
-		2:  "REVOCATION_KIND_REGISTRAR",
-		3:  "REVOCATION_KIND_KEY_ROTATION",
-		4:  "REVOCATION_KIND_RESTORE",
-		50: "REVOCATION_KIND_DEVICE",
-		51: "REVOCATION_KIND_KEY_DISABLED",
-		60: "REVOCATION_KIND_ACCOUNT_CLOSURE",
-		61: "REVOCATION_KIND_RECORD_UNAVAILABLE",
+		0:   "REVOCATION_KIND_UNSPECIFIED",
+		1:   "REVOCATION_KIND_PATIENT",
+		2:   "REVOCATION_KIND_REGISTRAR",
+		3:   "REVOCATION_KIND_KEY_ROTATION",
+		4:   "REVOCATION_KIND_RESTORE",
+		50:  "REVOCATION_KIND_DEVICE",
+		51:  "REVOCATION_KIND_KEY_DISABLED",
+		60:  "REVOCATION_KIND_ACCOUNT_CLOSURE",
+		61:  "REVOCATION_KIND_RECORD_UNAVAILABLE",
+		100: "REVOCATION_KIND_DEVICE_REMOVAL",
 	}
 	RevocationKind_value = map[string]int32{
 		"REVOCATION_KIND_UNSPECIFIED":        0,
@@ -181,6 +184,7 @@ var (
 		"REVOCATION_KIND_KEY_DISABLED":       51,
 		"REVOCATION_KIND_ACCOUNT_CLOSURE":    60,
 		"REVOCATION_KIND_RECORD_UNAVAILABLE": 61,
+		"REVOCATION_KIND_DEVICE_REMOVAL":     100,
 	}
 )
 
@@ -211,6 +215,104 @@ func (RevocationKind) EnumDescriptor() ([]byte, []int) {
 	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{2}
 }
 
+type GetKeyPositionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An audit request, signed by the key in question.
+	SignedRequest *SignedPayload `protobuf:"bytes,1,opt,name=signed_request,json=signedRequest,proto3" json:"signed_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyPositionRequest) Reset() {
+	*x = GetKeyPositionRequest{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyPositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyPositionRequest) ProtoMessage() {}
+
+func (x *GetKeyPositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyPositionRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyPositionRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetKeyPositionRequest) GetSignedRequest() *SignedPayload {
+	if x != nil {
+		return x.SignedRequest
+	}
+	return nil
+}
+
+type GetKeyPositionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the enrollment, rotation or authorization of the key.
+	KeyPosition   uint64       `protobuf:"varint,1,opt,name=key_position,json=keyPosition,proto3" json:"key_position,omitempty"`
+	Cluster       *ClusterInfo `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyPositionResponse) Reset() {
+	*x = GetKeyPositionResponse{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyPositionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyPositionResponse) ProtoMessage() {}
+
+func (x *GetKeyPositionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyPositionResponse.ProtoReflect.Descriptor instead.
+func (*GetKeyPositionResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetKeyPositionResponse) GetKeyPosition() uint64 {
+	if x != nil {
+		return x.KeyPosition
+	}
+	return 0
+}
+
+func (x *GetKeyPositionResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
 // Receipt acknowledges a committed write. Resending the write returns the same receipt.
 type Receipt struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -225,7 +327,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +339,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +352,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{0}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -292,7 +394,7 @@ type WriteOutcome struct {
 
 func (x *WriteOutcome) Reset() {
 	*x = WriteOutcome{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +406,7 @@ func (x *WriteOutcome) String() string {
 func (*WriteOutcome) ProtoMessage() {}
 
 func (x *WriteOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +419,7 @@ func (x *WriteOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOutcome.ProtoReflect.Descriptor instead.
 func (*WriteOutcome) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriteOutcome) GetReceipt() *Receipt {
@@ -343,7 +445,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +457,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +470,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteRequest) GetWrite() *SignedPayload {
@@ -387,7 +489,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +501,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +514,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteResponse) GetReceipt() *Receipt {
@@ -431,7 +533,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +545,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +558,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteBatchRequest) GetWrites() []*SignedPayload {
@@ -475,7 +577,7 @@ type WriteBatchResponse struct {
 
 func (x *WriteBatchResponse) Reset() {
 	*x = WriteBatchResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +589,7 @@ func (x *WriteBatchResponse) String() string {
 func (*WriteBatchResponse) ProtoMessage() {}
 
 func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +602,7 @@ func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchResponse.ProtoReflect.Descriptor instead.
 func (*WriteBatchResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteBatchResponse) GetOutcomes() []*WriteOutcome {
@@ -526,13 +628,15 @@ type GetAuditRequest struct {
 	// Omits the contributions and the mandates' totals, and so needs neither manifests nor the bucket.
 	// The call then also succeeds without an archived record: it omits the ended mandate of such a grant.
 	OmitsContributions bool `protobuf:"varint,6,opt,name=omits_contributions,json=omitsContributions,proto3" json:"omits_contributions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Asks for AuditMandate.device_statuses. It has no effect without signed_request.
+	IncludesDeviceStatuses bool `protobuf:"varint,350,opt,name=includes_device_statuses,json=includesDeviceStatuses,proto3" json:"includes_device_statuses,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +648,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +661,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAuditRequest) GetSubject() isGetAuditRequest_Subject {
@@ -613,6 +717,13 @@ func (x *GetAuditRequest) GetOmitsContributions() bool {
 	return false
 }
 
+func (x *GetAuditRequest) GetIncludesDeviceStatuses() bool {
+	if x != nil {
+		return x.IncludesDeviceStatuses
+	}
+	return false
+}
+
 type isGetAuditRequest_Subject interface {
 	isGetAuditRequest_Subject()
 }
@@ -652,7 +763,7 @@ type AuditStudy struct {
 
 func (x *AuditStudy) Reset() {
 	*x = AuditStudy{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +775,7 @@ func (x *AuditStudy) String() string {
 func (*AuditStudy) ProtoMessage() {}
 
 func (x *AuditStudy) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +788,7 @@ func (x *AuditStudy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStudy.ProtoReflect.Descriptor instead.
 func (*AuditStudy) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditStudy) GetStudyId() uint32 {
@@ -747,7 +858,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +870,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +883,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Exclusion) GetPosition() uint64 {
@@ -808,15 +919,19 @@ type AuditMandate struct {
 	// The signed terms. For a grant from cluster version 1, the last terms of that cluster version.
 	TermsVersion uint32 `protobuf:"varint,12,opt,name=terms_version,json=termsVersion,proto3" json:"terms_version,omitempty"`
 	// Empty for a grant of format 1, which signed only scope.
-	TermsHash     []byte   `protobuf:"bytes,13,opt,name=terms_hash,json=termsHash,proto3" json:"terms_hash,omitempty"`
-	Coverage      Coverage `protobuf:"varint,14,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermsHash []byte   `protobuf:"bytes,13,opt,name=terms_hash,json=termsHash,proto3" json:"terms_hash,omitempty"`
+	Coverage  Coverage `protobuf:"varint,14,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
+	// One for each of device_keys, for an active mandate from cluster version 4. They are current, also in a later page.
+	DeviceStatuses []*DeviceStatus `protobuf:"bytes,350,rep,name=device_statuses,json=deviceStatuses,proto3" json:"device_statuses,omitempty"`
+	// The publish_time_ms of an active mandate's newest contribution, or 0.
+	LastContributionTimeMs int64 `protobuf:"varint,351,opt,name=last_contribution_time_ms,json=lastContributionTimeMs,proto3" json:"last_contribution_time_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *AuditMandate) Reset() {
 	*x = AuditMandate{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +943,7 @@ func (x *AuditMandate) String() string {
 func (*AuditMandate) ProtoMessage() {}
 
 func (x *AuditMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +956,7 @@ func (x *AuditMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditMandate.ProtoReflect.Descriptor instead.
 func (*AuditMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditMandate) GetMandate() *MandateRef {
@@ -942,6 +1057,20 @@ func (x *AuditMandate) GetCoverage() Coverage {
 	return Coverage_COVERAGE_UNSPECIFIED
 }
 
+func (x *AuditMandate) GetDeviceStatuses() []*DeviceStatus {
+	if x != nil {
+		return x.DeviceStatuses
+	}
+	return nil
+}
+
+func (x *AuditMandate) GetLastContributionTimeMs() int64 {
+	if x != nil {
+		return x.LastContributionTimeMs
+	}
+	return 0
+}
+
 type AuditRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RevocationKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=fedfence.v1.RevocationKind" json:"kind,omitempty"`
@@ -951,14 +1080,16 @@ type AuditRevocation struct {
 	TimeMs   int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Ended    []*MandateRef `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
 	// That of a signed revocation, by which a client recognizes its own.
-	Nonce         []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// A restore before cluster version 4, which did not charge the rounds that it lost.
+	LacksCharges  bool `protobuf:"varint,120,opt,name=lacks_charges,json=lacksCharges,proto3" json:"lacks_charges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRevocation) Reset() {
 	*x = AuditRevocation{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1101,7 @@ func (x *AuditRevocation) String() string {
 func (*AuditRevocation) ProtoMessage() {}
 
 func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1114,7 @@ func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRevocation.ProtoReflect.Descriptor instead.
 func (*AuditRevocation) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditRevocation) GetKind() RevocationKind {
@@ -1028,6 +1159,13 @@ func (x *AuditRevocation) GetNonce() []byte {
 	return nil
 }
 
+func (x *AuditRevocation) GetLacksCharges() bool {
+	if x != nil {
+		return x.LacksCharges
+	}
+	return false
+}
+
 // AuthorizedKey is a key, such as that of a recovery code, that signs for the patient during one key generation.
 type AuthorizedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1041,7 +1179,7 @@ type AuthorizedKey struct {
 
 func (x *AuthorizedKey) Reset() {
 	*x = AuthorizedKey{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1191,7 @@ func (x *AuthorizedKey) String() string {
 func (*AuthorizedKey) ProtoMessage() {}
 
 func (x *AuthorizedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1204,7 @@ func (x *AuthorizedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedKey.ProtoReflect.Descriptor instead.
 func (*AuthorizedKey) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorizedKey) GetPublicKey() []byte {
@@ -1097,6 +1235,84 @@ func (x *AuthorizedKey) GetTimeMs() int64 {
 	return 0
 }
 
+type AuditDevice struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// 0 for a removed device, and for one that only mandates name.
+	LinkPosition uint64 `protobuf:"varint,2,opt,name=link_position,json=linkPosition,proto3" json:"link_position,omitempty"`
+	LinkTimeMs   int64  `protobuf:"varint,3,opt,name=link_time_ms,json=linkTimeMs,proto3" json:"link_time_ms,omitempty"`
+	// 0 unless the patient has removed the device, which is permanent.
+	RemovalPosition uint64 `protobuf:"varint,4,opt,name=removal_position,json=removalPosition,proto3" json:"removal_position,omitempty"`
+	RemovalTimeMs   int64  `protobuf:"varint,5,opt,name=removal_time_ms,json=removalTimeMs,proto3" json:"removal_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AuditDevice) Reset() {
+	*x = AuditDevice{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditDevice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditDevice) ProtoMessage() {}
+
+func (x *AuditDevice) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditDevice.ProtoReflect.Descriptor instead.
+func (*AuditDevice) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AuditDevice) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *AuditDevice) GetLinkPosition() uint64 {
+	if x != nil {
+		return x.LinkPosition
+	}
+	return 0
+}
+
+func (x *AuditDevice) GetLinkTimeMs() int64 {
+	if x != nil {
+		return x.LinkTimeMs
+	}
+	return 0
+}
+
+func (x *AuditDevice) GetRemovalPosition() uint64 {
+	if x != nil {
+		return x.RemovalPosition
+	}
+	return 0
+}
+
+func (x *AuditDevice) GetRemovalTimeMs() int64 {
+	if x != nil {
+		return x.RemovalTimeMs
+	}
+	return 0
+}
+
 // Contribution is a published version whose manifest includes the mandate.
 type Contribution struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1115,7 +1331,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1343,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1356,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Contribution) GetMandate() *MandateRef {
@@ -1225,13 +1441,18 @@ type GetAuditResponse struct {
 	AuthorizedKeys []*AuthorizedKey `protobuf:"bytes,51,rep,name=authorized_keys,json=authorizedKeys,proto3" json:"authorized_keys,omitempty"`
 	// When the registrar closed the account, or 0.
 	ClosureTimeMs int64 `protobuf:"varint,60,opt,name=closure_time_ms,json=closureTimeMs,proto3" json:"closure_time_ms,omitempty"`
+	// That of the record that registered patient_key. First page only.
+	KeyPosition uint64 `protobuf:"varint,100,opt,name=key_position,json=keyPosition,proto3" json:"key_position,omitempty"`
+	// The devices that are linked in key_generation, those of mandates that are neither
+	// revoked nor superseded, and up to 1,000 removed ones. First page only.
+	Devices       []*AuditDevice `protobuf:"bytes,101,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAuditResponse) Reset() {
 	*x = GetAuditResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1464,7 @@ func (x *GetAuditResponse) String() string {
 func (*GetAuditResponse) ProtoMessage() {}
 
 func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1477,7 @@ func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditResponse.ProtoReflect.Descriptor instead.
 func (*GetAuditResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetAuditResponse) GetPosition() uint64 {
@@ -1343,11 +1564,30 @@ func (x *GetAuditResponse) GetClosureTimeMs() int64 {
 	return 0
 }
 
+func (x *GetAuditResponse) GetKeyPosition() uint64 {
+	if x != nil {
+		return x.KeyPosition
+	}
+	return 0
+}
+
+func (x *GetAuditResponse) GetDevices() []*AuditDevice {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
 var File_fedfence_v1_patient_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\n" +
-	"!fedfence/v1/patient_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xa0\x01\n" +
+	"!fedfence/v1/patient_service.proto\x12\vfedfence.v1\x1a\x1ffedfence/v1/device_status.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"Z\n" +
+	"\x15GetKeyPositionRequest\x12A\n" +
+	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\rsignedRequest\"o\n" +
+	"\x16GetKeyPositionResponse\x12!\n" +
+	"\fkey_position\x18\x01 \x01(\x04R\vkeyPosition\x122\n" +
+	"\acluster\x18\x02 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"\xa0\x01\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x121\n" +
@@ -1363,7 +1603,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11WriteBatchRequest\x122\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x06writes\"K\n" +
 	"\x12WriteBatchResponse\x125\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\xbf\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\xfa\x02\n" +
 	"\x0fGetAuditRequest\x12C\n" +
 	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rsignedRequest\x12\x1f\n" +
 	"\n" +
@@ -1372,7 +1612,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\fR\tpageToken\x125\n" +
 	"\x14known_terms_position\x18\x05 \x01(\x04H\x01R\x12knownTermsPosition\x88\x01\x01\x12/\n" +
-	"\x13omits_contributions\x18\x06 \x01(\bR\x12omitsContributionsB\t\n" +
+	"\x13omits_contributions\x18\x06 \x01(\bR\x12omitsContributions\x129\n" +
+	"\x18includes_device_statuses\x18\xde\x02 \x01(\bR\x16includesDeviceStatusesB\t\n" +
 	"\asubjectB\x17\n" +
 	"\x15_known_terms_position\"\xd2\x02\n" +
 	"\n" +
@@ -1388,7 +1629,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x05study\x18\a \x01(\v2\x12.fedfence.v1.StudyR\x05study\"@\n" +
 	"\tExclusion\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xa5\x04\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xa6\x05\n" +
 	"\fAuditMandate\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x1d\n" +
 	"\n" +
@@ -1407,20 +1648,31 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\rterms_version\x18\f \x01(\rR\ftermsVersion\x12\x1d\n" +
 	"\n" +
 	"terms_hash\x18\r \x01(\fR\ttermsHash\x121\n" +
-	"\bcoverage\x18\x0e \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xd7\x01\n" +
+	"\bcoverage\x18\x0e \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12C\n" +
+	"\x0fdevice_statuses\x18\xde\x02 \x03(\v2\x19.fedfence.v1.DeviceStatusR\x0edeviceStatuses\x12:\n" +
+	"\x19last_contribution_time_ms\x18\xdf\x02 \x01(\x03R\x16lastContributionTimeMs\"\xfc\x01\n" +
 	"\x0fAuditRevocation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fedfence.v1.RevocationKindR\x04kind\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12-\n" +
 	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x14\n" +
-	"\x05nonce\x18\x06 \x01(\fR\x05nonce\"\x8a\x01\n" +
+	"\x05nonce\x18\x06 \x01(\fR\x05nonce\x12#\n" +
+	"\rlacks_charges\x18x \x01(\bR\flacksCharges\"\x8a\x01\n" +
 	"\rAuthorizedKey\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xa3\x02\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xc6\x01\n" +
+	"\vAuditDevice\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
+	"\rlink_position\x18\x02 \x01(\x04R\flinkPosition\x12 \n" +
+	"\flink_time_ms\x18\x03 \x01(\x03R\n" +
+	"linkTimeMs\x12)\n" +
+	"\x10removal_position\x18\x04 \x01(\x04R\x0fremovalPosition\x12&\n" +
+	"\x0fremoval_time_ms\x18\x05 \x01(\x03R\rremovalTimeMs\"\xa3\x02\n" +
 	"\fContribution\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1430,7 +1682,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06charge\x18\a \x01(\x04R\x06charge\x12\x1d\n" +
 	"\n" +
-	"query_kind\x182 \x01(\tR\tqueryKind\"\xc2\x04\n" +
+	"query_kind\x182 \x01(\tR\tqueryKind\"\x99\x05\n" +
 	"\x10GetAuditResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x125\n" +
@@ -1444,7 +1696,9 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\vpatient_key\x182 \x01(\fR\n" +
 	"patientKey\x12C\n" +
 	"\x0fauthorized_keys\x183 \x03(\v2\x1a.fedfence.v1.AuthorizedKeyR\x0eauthorizedKeys\x12&\n" +
-	"\x0fclosure_time_ms\x18< \x01(\x03R\rclosureTimeMs*\xb8\x01\n" +
+	"\x0fclosure_time_ms\x18< \x01(\x03R\rclosureTimeMs\x12!\n" +
+	"\fkey_position\x18d \x01(\x04R\vkeyPosition\x122\n" +
+	"\adevices\x18e \x03(\v2\x18.fedfence.v1.AuditDeviceR\adevices*\xb8\x01\n" +
 	"\fMandateState\x12\x1d\n" +
 	"\x19MANDATE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MANDATE_STATE_ACTIVE\x10\x01\x12\x19\n" +
@@ -1457,7 +1711,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
 	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
 	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03\x12\x15\n" +
-	"\x11COVERAGE_EXCLUDED\x10(*\xb7\x02\n" +
+	"\x11COVERAGE_EXCLUDED\x10(*\xdb\x02\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
@@ -1467,12 +1721,14 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x16REVOCATION_KIND_DEVICE\x102\x12 \n" +
 	"\x1cREVOCATION_KIND_KEY_DISABLED\x103\x12#\n" +
 	"\x1fREVOCATION_KIND_ACCOUNT_CLOSURE\x10<\x12&\n" +
-	"\"REVOCATION_KIND_RECORD_UNAVAILABLE\x10=2\xe8\x01\n" +
+	"\"REVOCATION_KIND_RECORD_UNAVAILABLE\x10=\x12\"\n" +
+	"\x1eREVOCATION_KIND_DEVICE_REMOVAL\x10d2\xc3\x02\n" +
 	"\x0ePatientService\x12>\n" +
 	"\x05Write\x12\x19.fedfence.v1.WriteRequest\x1a\x1a.fedfence.v1.WriteResponse\x12M\n" +
 	"\n" +
 	"WriteBatch\x12\x1e.fedfence.v1.WriteBatchRequest\x1a\x1f.fedfence.v1.WriteBatchResponse\x12G\n" +
-	"\bGetAudit\x12\x1c.fedfence.v1.GetAuditRequest\x1a\x1d.fedfence.v1.GetAuditResponseB\xb8\x01\n" +
+	"\bGetAudit\x12\x1c.fedfence.v1.GetAuditRequest\x1a\x1d.fedfence.v1.GetAuditResponse\x12Y\n" +
+	"\x0eGetKeyPosition\x12\".fedfence.v1.GetKeyPositionRequest\x1a#.fedfence.v1.GetKeyPositionResponseB\xb8\x01\n" +
 	"\x0fcom.fedfence.v1B\x13PatientServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -1488,74 +1744,84 @@ func file_fedfence_v1_patient_service_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_patient_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedfence_v1_patient_service_proto_goTypes = []any{
-	(MandateState)(0),          // 0: fedfence.v1.MandateState
-	(Coverage)(0),              // 1: fedfence.v1.Coverage
-	(RevocationKind)(0),        // 2: fedfence.v1.RevocationKind
-	(*Receipt)(nil),            // 3: fedfence.v1.Receipt
-	(*WriteOutcome)(nil),       // 4: fedfence.v1.WriteOutcome
-	(*WriteRequest)(nil),       // 5: fedfence.v1.WriteRequest
-	(*WriteResponse)(nil),      // 6: fedfence.v1.WriteResponse
-	(*WriteBatchRequest)(nil),  // 7: fedfence.v1.WriteBatchRequest
-	(*WriteBatchResponse)(nil), // 8: fedfence.v1.WriteBatchResponse
-	(*GetAuditRequest)(nil),    // 9: fedfence.v1.GetAuditRequest
-	(*AuditStudy)(nil),         // 10: fedfence.v1.AuditStudy
-	(*Exclusion)(nil),          // 11: fedfence.v1.Exclusion
-	(*AuditMandate)(nil),       // 12: fedfence.v1.AuditMandate
-	(*AuditRevocation)(nil),    // 13: fedfence.v1.AuditRevocation
-	(*AuthorizedKey)(nil),      // 14: fedfence.v1.AuthorizedKey
-	(*Contribution)(nil),       // 15: fedfence.v1.Contribution
-	(*GetAuditResponse)(nil),   // 16: fedfence.v1.GetAuditResponse
-	(*MandateRef)(nil),         // 17: fedfence.v1.MandateRef
-	(*Rejection)(nil),          // 18: fedfence.v1.Rejection
-	(*SignedPayload)(nil),      // 19: fedfence.v1.SignedPayload
-	(StudyState)(0),            // 20: fedfence.v1.StudyState
-	(ReviewState)(0),           // 21: fedfence.v1.ReviewState
-	(*Terms)(nil),              // 22: fedfence.v1.Terms
-	(*Study)(nil),              // 23: fedfence.v1.Study
-	(*Scope)(nil),              // 24: fedfence.v1.Scope
-	(*ClusterInfo)(nil),        // 25: fedfence.v1.ClusterInfo
+	(MandateState)(0),              // 0: fedfence.v1.MandateState
+	(Coverage)(0),                  // 1: fedfence.v1.Coverage
+	(RevocationKind)(0),            // 2: fedfence.v1.RevocationKind
+	(*GetKeyPositionRequest)(nil),  // 3: fedfence.v1.GetKeyPositionRequest
+	(*GetKeyPositionResponse)(nil), // 4: fedfence.v1.GetKeyPositionResponse
+	(*Receipt)(nil),                // 5: fedfence.v1.Receipt
+	(*WriteOutcome)(nil),           // 6: fedfence.v1.WriteOutcome
+	(*WriteRequest)(nil),           // 7: fedfence.v1.WriteRequest
+	(*WriteResponse)(nil),          // 8: fedfence.v1.WriteResponse
+	(*WriteBatchRequest)(nil),      // 9: fedfence.v1.WriteBatchRequest
+	(*WriteBatchResponse)(nil),     // 10: fedfence.v1.WriteBatchResponse
+	(*GetAuditRequest)(nil),        // 11: fedfence.v1.GetAuditRequest
+	(*AuditStudy)(nil),             // 12: fedfence.v1.AuditStudy
+	(*Exclusion)(nil),              // 13: fedfence.v1.Exclusion
+	(*AuditMandate)(nil),           // 14: fedfence.v1.AuditMandate
+	(*AuditRevocation)(nil),        // 15: fedfence.v1.AuditRevocation
+	(*AuthorizedKey)(nil),          // 16: fedfence.v1.AuthorizedKey
+	(*AuditDevice)(nil),            // 17: fedfence.v1.AuditDevice
+	(*Contribution)(nil),           // 18: fedfence.v1.Contribution
+	(*GetAuditResponse)(nil),       // 19: fedfence.v1.GetAuditResponse
+	(*SignedPayload)(nil),          // 20: fedfence.v1.SignedPayload
+	(*ClusterInfo)(nil),            // 21: fedfence.v1.ClusterInfo
+	(*MandateRef)(nil),             // 22: fedfence.v1.MandateRef
+	(*Rejection)(nil),              // 23: fedfence.v1.Rejection
+	(StudyState)(0),                // 24: fedfence.v1.StudyState
+	(ReviewState)(0),               // 25: fedfence.v1.ReviewState
+	(*Terms)(nil),                  // 26: fedfence.v1.Terms
+	(*Study)(nil),                  // 27: fedfence.v1.Study
+	(*Scope)(nil),                  // 28: fedfence.v1.Scope
+	(*DeviceStatus)(nil),           // 29: fedfence.v1.DeviceStatus
 }
 var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
-	17, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
-	17, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
-	3,  // 2: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
-	18, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
-	19, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
-	3,  // 5: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
-	19, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
-	4,  // 7: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	19, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
-	20, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
-	21, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
-	22, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
-	11, // 12: fedfence.v1.AuditStudy.exclusion:type_name -> fedfence.v1.Exclusion
-	23, // 13: fedfence.v1.AuditStudy.study:type_name -> fedfence.v1.Study
-	17, // 14: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
-	24, // 15: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
-	0,  // 16: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
-	1,  // 17: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
-	2,  // 18: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
-	17, // 19: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
-	17, // 20: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
-	12, // 21: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
-	13, // 22: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
-	15, // 23: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
-	10, // 24: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
-	25, // 25: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	14, // 26: fedfence.v1.GetAuditResponse.authorized_keys:type_name -> fedfence.v1.AuthorizedKey
-	5,  // 27: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
-	7,  // 28: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
-	9,  // 29: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
-	6,  // 30: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
-	8,  // 31: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
-	16, // 32: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
-	30, // [30:33] is the sub-list for method output_type
-	27, // [27:30] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 0: fedfence.v1.GetKeyPositionRequest.signed_request:type_name -> fedfence.v1.SignedPayload
+	21, // 1: fedfence.v1.GetKeyPositionResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	22, // 2: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
+	22, // 3: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
+	5,  // 4: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
+	23, // 5: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
+	20, // 6: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
+	5,  // 7: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
+	20, // 8: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
+	6,  // 9: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
+	20, // 10: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
+	24, // 11: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
+	25, // 12: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
+	26, // 13: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
+	13, // 14: fedfence.v1.AuditStudy.exclusion:type_name -> fedfence.v1.Exclusion
+	27, // 15: fedfence.v1.AuditStudy.study:type_name -> fedfence.v1.Study
+	22, // 16: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
+	28, // 17: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
+	0,  // 18: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
+	1,  // 19: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
+	29, // 20: fedfence.v1.AuditMandate.device_statuses:type_name -> fedfence.v1.DeviceStatus
+	2,  // 21: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
+	22, // 22: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
+	22, // 23: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
+	14, // 24: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
+	15, // 25: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
+	18, // 26: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
+	12, // 27: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
+	21, // 28: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	16, // 29: fedfence.v1.GetAuditResponse.authorized_keys:type_name -> fedfence.v1.AuthorizedKey
+	17, // 30: fedfence.v1.GetAuditResponse.devices:type_name -> fedfence.v1.AuditDevice
+	7,  // 31: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
+	9,  // 32: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
+	11, // 33: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
+	3,  // 34: fedfence.v1.PatientService.GetKeyPosition:input_type -> fedfence.v1.GetKeyPositionRequest
+	8,  // 35: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
+	10, // 36: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
+	19, // 37: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
+	4,  // 38: fedfence.v1.PatientService.GetKeyPosition:output_type -> fedfence.v1.GetKeyPositionResponse
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_patient_service_proto_init() }
@@ -1563,9 +1829,10 @@ func file_fedfence_v1_patient_service_proto_init() {
 	if File_fedfence_v1_patient_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_device_status_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_patient_service_proto_msgTypes[6].OneofWrappers = []any{
+	file_fedfence_v1_patient_service_proto_msgTypes[8].OneofWrappers = []any{
 		(*GetAuditRequest_SignedRequest)(nil),
 		(*GetAuditRequest_PatientId)(nil),
 	}
@@ -1575,7 +1842,7 @@ func file_fedfence_v1_patient_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_patient_service_proto_rawDesc), len(file_fedfence_v1_patient_service_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,8 +87,10 @@ type GetRoundProgressResponse struct {
 	FollowsRestore bool `protobuf:"varint,70,opt,name=follows_restore,json=followsRestore,proto3" json:"follows_restore,omitempty"`
 	// Too many voters have only their disk reserve left for a majority to store the study's model.
 	LacksDiskSpace bool `protobuf:"varint,71,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why devices do not contribute, by their own reports.
+	DeviceCounts  []*DeviceCount `protobuf:"bytes,350,rep,name=device_counts,json=deviceCounts,proto3" json:"device_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoundProgressResponse) Reset() {
@@ -196,6 +198,13 @@ func (x *GetRoundProgressResponse) GetLacksDiskSpace() bool {
 		return x.LacksDiskSpace
 	}
 	return false
+}
+
+func (x *GetRoundProgressResponse) GetDeviceCounts() []*DeviceCount {
+	if x != nil {
+		return x.DeviceCounts
+	}
+	return nil
 }
 
 // MandateCounts classify the patients who ever granted a study a mandate, by their last one.
@@ -355,9 +364,9 @@ var File_fedfence_v1_progress_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/progress_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"4\n" +
+	"\"fedfence/v1/progress_service.proto\x12\vfedfence.v1\x1a\x1ffedfence/v1/device_status.proto\x1a\x17fedfence/v1/study.proto\"4\n" +
 	"\x17GetRoundProgressRequest\x12\x19\n" +
-	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xa1\x04\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xe1\x04\n" +
 	"\x18GetRoundProgressResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
@@ -369,7 +378,8 @@ const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\x0fcohort_capacity\x18* \x01(\rR\x0ecohortCapacity\x129\n" +
 	"\vdiagnostics\x18+ \x03(\v2\x17.fedfence.v1.DiagnosticR\vdiagnostics\x12'\n" +
 	"\x0ffollows_restore\x18F \x01(\bR\x0efollowsRestore\x12(\n" +
-	"\x10lacks_disk_space\x18G \x01(\bR\x0elacksDiskSpace\"\xcd\x01\n" +
+	"\x10lacks_disk_space\x18G \x01(\bR\x0elacksDiskSpace\x12>\n" +
+	"\rdevice_counts\x18\xde\x02 \x03(\v2\x18.fedfence.v1.DeviceCountR\fdeviceCounts\"\xcd\x01\n" +
 	"\rMandateCounts\x12\x1a\n" +
 	"\bcovering\x18\x01 \x01(\rR\bcovering\x12-\n" +
 	"\x12signature_required\x18\x02 \x01(\rR\x11signatureRequired\x12)\n" +
@@ -406,19 +416,21 @@ var file_fedfence_v1_progress_service_proto_goTypes = []any{
 	(*Diagnostic)(nil),               // 3: fedfence.v1.Diagnostic
 	(*Study)(nil),                    // 4: fedfence.v1.Study
 	(*RoundCounts)(nil),              // 5: fedfence.v1.RoundCounts
+	(*DeviceCount)(nil),              // 6: fedfence.v1.DeviceCount
 }
 var file_fedfence_v1_progress_service_proto_depIdxs = []int32{
 	4, // 0: fedfence.v1.GetRoundProgressResponse.study:type_name -> fedfence.v1.Study
 	5, // 1: fedfence.v1.GetRoundProgressResponse.counts:type_name -> fedfence.v1.RoundCounts
 	2, // 2: fedfence.v1.GetRoundProgressResponse.mandates:type_name -> fedfence.v1.MandateCounts
 	3, // 3: fedfence.v1.GetRoundProgressResponse.diagnostics:type_name -> fedfence.v1.Diagnostic
-	0, // 4: fedfence.v1.ProgressService.GetRoundProgress:input_type -> fedfence.v1.GetRoundProgressRequest
-	1, // 5: fedfence.v1.ProgressService.GetRoundProgress:output_type -> fedfence.v1.GetRoundProgressResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: fedfence.v1.GetRoundProgressResponse.device_counts:type_name -> fedfence.v1.DeviceCount
+	0, // 5: fedfence.v1.ProgressService.GetRoundProgress:input_type -> fedfence.v1.GetRoundProgressRequest
+	1, // 6: fedfence.v1.ProgressService.GetRoundProgress:output_type -> fedfence.v1.GetRoundProgressResponse
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_progress_service_proto_init() }
@@ -426,6 +438,7 @@ func file_fedfence_v1_progress_service_proto_init() {
 	if File_fedfence_v1_progress_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_device_status_proto_init()
 	file_fedfence_v1_study_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

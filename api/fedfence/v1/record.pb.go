@@ -52,59 +52,67 @@ const (
 	RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED RejectionReason = 60
 	// The ledger holds too many unapproved studies or rejected commands of the caller.
 	RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED RejectionReason = 70
+	// After a restore of an incomplete log, grants wait for the registrars. Sign a new grant later.
+	RejectionReason_REJECTION_REASON_AWAITS_RECONCILIATION RejectionReason = 120
+	// A grant or a device link names a device that the patient has removed.
+	RejectionReason_REJECTION_REASON_DEVICE_REMOVED RejectionReason = 100
 )
 
 // Enum value maps for RejectionReason.
 var (
 	RejectionReason_name = map[int32]string{
-		0:  "REJECTION_REASON_UNSPECIFIED",
-		1:  "REJECTION_REASON_INVALID_ARGUMENT",
-		2:  "REJECTION_REASON_BAD_SIGNATURE",
-		3:  "REJECTION_REASON_STALE_KEY_GENERATION",
-		4:  "REJECTION_REASON_GRANT_CONFLICT",
-		5:  "REJECTION_REASON_NOT_FOUND",
-		6:  "REJECTION_REASON_ALREADY_EXISTS",
-		7:  "REJECTION_REASON_NOT_OWNER",
-		8:  "REJECTION_REASON_STUDY_NOT_ACTIVE",
-		9:  "REJECTION_REASON_STALE_EPOCH",
-		10: "REJECTION_REASON_WRONG_ROUND",
-		11: "REJECTION_REASON_WRONG_PARENT",
-		12: "REJECTION_REASON_TOO_FEW_CONTRIBUTORS",
-		13: "REJECTION_REASON_MANDATE_NOT_COVERING",
-		14: "REJECTION_REASON_MODEL_NOT_DURABLE",
-		15: "REJECTION_REASON_CLOCK_UNCONFIRMED",
-		16: "REJECTION_REASON_REQUEST_EXPIRED",
-		17: "REJECTION_REASON_TERMS_CHANGED",
-		18: "REJECTION_REASON_CLUSTER_VERSION",
-		19: "REJECTION_REASON_CREDENTIAL_REVOKED",
-		50: "REJECTION_REASON_CODE_CANCELLED",
-		60: "REJECTION_REASON_ACCOUNT_CLOSED",
-		70: "REJECTION_REASON_QUOTA_EXCEEDED",
+		0:   "REJECTION_REASON_UNSPECIFIED",
+		1:   "REJECTION_REASON_INVALID_ARGUMENT",
+		2:   "REJECTION_REASON_BAD_SIGNATURE",
+		3:   "REJECTION_REASON_STALE_KEY_GENERATION",
+		4:   "REJECTION_REASON_GRANT_CONFLICT",
+		5:   "REJECTION_REASON_NOT_FOUND",
+		6:   "REJECTION_REASON_ALREADY_EXISTS",
+		7:   "REJECTION_REASON_NOT_OWNER",
+		8:   "REJECTION_REASON_STUDY_NOT_ACTIVE",
+		9:   "REJECTION_REASON_STALE_EPOCH",
+		10:  "REJECTION_REASON_WRONG_ROUND",
+		11:  "REJECTION_REASON_WRONG_PARENT",
+		12:  "REJECTION_REASON_TOO_FEW_CONTRIBUTORS",
+		13:  "REJECTION_REASON_MANDATE_NOT_COVERING",
+		14:  "REJECTION_REASON_MODEL_NOT_DURABLE",
+		15:  "REJECTION_REASON_CLOCK_UNCONFIRMED",
+		16:  "REJECTION_REASON_REQUEST_EXPIRED",
+		17:  "REJECTION_REASON_TERMS_CHANGED",
+		18:  "REJECTION_REASON_CLUSTER_VERSION",
+		19:  "REJECTION_REASON_CREDENTIAL_REVOKED",
+		50:  "REJECTION_REASON_CODE_CANCELLED",
+		60:  "REJECTION_REASON_ACCOUNT_CLOSED",
+		70:  "REJECTION_REASON_QUOTA_EXCEEDED",
+		120: "REJECTION_REASON_AWAITS_RECONCILIATION",
+		100: "REJECTION_REASON_DEVICE_REMOVED",
 	}
 	RejectionReason_value = map[string]int32{
-		"REJECTION_REASON_UNSPECIFIED":          0,
-		"REJECTION_REASON_INVALID_ARGUMENT":     1,
-		"REJECTION_REASON_BAD_SIGNATURE":        2,
-		"REJECTION_REASON_STALE_KEY_GENERATION": 3,
-		"REJECTION_REASON_GRANT_CONFLICT":       4,
-		"REJECTION_REASON_NOT_FOUND":            5,
-		"REJECTION_REASON_ALREADY_EXISTS":       6,
-		"REJECTION_REASON_NOT_OWNER":            7,
-		"REJECTION_REASON_STUDY_NOT_ACTIVE":     8,
-		"REJECTION_REASON_STALE_EPOCH":          9,
-		"REJECTION_REASON_WRONG_ROUND":          10,
-		"REJECTION_REASON_WRONG_PARENT":         11,
-		"REJECTION_REASON_TOO_FEW_CONTRIBUTORS": 12,
-		"REJECTION_REASON_MANDATE_NOT_COVERING": 13,
-		"REJECTION_REASON_MODEL_NOT_DURABLE":    14,
-		"REJECTION_REASON_CLOCK_UNCONFIRMED":    15,
-		"REJECTION_REASON_REQUEST_EXPIRED":      16,
-		"REJECTION_REASON_TERMS_CHANGED":        17,
-		"REJECTION_REASON_CLUSTER_VERSION":      18,
-		"REJECTION_REASON_CREDENTIAL_REVOKED":   19,
-		"REJECTION_REASON_CODE_CANCELLED":       50,
-		"REJECTION_REASON_ACCOUNT_CLOSED":       60,
-		"REJECTION_REASON_QUOTA_EXCEEDED":       70,
+		"REJECTION_REASON_UNSPECIFIED":           0,
+		"REJECTION_REASON_INVALID_ARGUMENT":      1,
+		"REJECTION_REASON_BAD_SIGNATURE":         2,
+		"REJECTION_REASON_STALE_KEY_GENERATION":  3,
+		"REJECTION_REASON_GRANT_CONFLICT":        4,
+		"REJECTION_REASON_NOT_FOUND":             5,
+		"REJECTION_REASON_ALREADY_EXISTS":        6,
+		"REJECTION_REASON_NOT_OWNER":             7,
+		"REJECTION_REASON_STUDY_NOT_ACTIVE":      8,
+		"REJECTION_REASON_STALE_EPOCH":           9,
+		"REJECTION_REASON_WRONG_ROUND":           10,
+		"REJECTION_REASON_WRONG_PARENT":          11,
+		"REJECTION_REASON_TOO_FEW_CONTRIBUTORS":  12,
+		"REJECTION_REASON_MANDATE_NOT_COVERING":  13,
+		"REJECTION_REASON_MODEL_NOT_DURABLE":     14,
+		"REJECTION_REASON_CLOCK_UNCONFIRMED":     15,
+		"REJECTION_REASON_REQUEST_EXPIRED":       16,
+		"REJECTION_REASON_TERMS_CHANGED":         17,
+		"REJECTION_REASON_CLUSTER_VERSION":       18,
+		"REJECTION_REASON_CREDENTIAL_REVOKED":    19,
+		"REJECTION_REASON_CODE_CANCELLED":        50,
+		"REJECTION_REASON_ACCOUNT_CLOSED":        60,
+		"REJECTION_REASON_QUOTA_EXCEEDED":        70,
+		"REJECTION_REASON_AWAITS_RECONCILIATION": 120,
+		"REJECTION_REASON_DEVICE_REMOVED":        100,
 	}
 )
 
@@ -135,6 +143,61 @@ func (RejectionReason) EnumDescriptor() ([]byte, []int) {
 	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{0}
 }
 
+type LogArchiveEvent_Kind int32
+
+const (
+	LogArchiveEvent_KIND_UNSPECIFIED LogArchiveEvent_Kind = 0
+	// From this record on, no caller learns of a record before the archive has it.
+	LogArchiveEvent_KIND_ATTACHED LogArchiveEvent_Kind = 1
+	// From this record on, the ledger does not wait for the archive. A Restore has the same effect.
+	LogArchiveEvent_KIND_DETACHED LogArchiveEvent_Kind = 2
+	// An operator has replayed the archive.
+	LogArchiveEvent_KIND_VERIFIED LogArchiveEvent_Kind = 3
+)
+
+// Enum value maps for LogArchiveEvent_Kind.
+var (
+	LogArchiveEvent_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_ATTACHED",
+		2: "KIND_DETACHED",
+		3: "KIND_VERIFIED",
+	}
+	LogArchiveEvent_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_ATTACHED":    1,
+		"KIND_DETACHED":    2,
+		"KIND_VERIFIED":    3,
+	}
+)
+
+func (x LogArchiveEvent_Kind) Enum() *LogArchiveEvent_Kind {
+	p := new(LogArchiveEvent_Kind)
+	*p = x
+	return p
+}
+
+func (x LogArchiveEvent_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LogArchiveEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedfence_v1_record_proto_enumTypes[1].Descriptor()
+}
+
+func (LogArchiveEvent_Kind) Type() protoreflect.EnumType {
+	return &file_fedfence_v1_record_proto_enumTypes[1]
+}
+
+func (x LogArchiveEvent_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LogArchiveEvent_Kind.Descriptor instead.
+func (LogArchiveEvent_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23, 0}
+}
+
 // SignedPayload is a payload of package protocol with its signature.
 type SignedPayload struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -142,9 +205,12 @@ type SignedPayload struct {
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The public key that signed, unless the patient key did: a key that the patient has
 	// authorized, or the device key of a device revocation.
-	SignerKey     []byte `protobuf:"bytes,50,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignerKey []byte `protobuf:"bytes,50,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
+	// Optional, for a grant of format 3 or a key authorization of format 2: the same key's signature of
+	// the payload in its previous format, without the validity. Devices of cluster version 3 verify that.
+	EarlierFormatSignature []byte `protobuf:"bytes,230,opt,name=earlier_format_signature,json=earlierFormatSignature,proto3" json:"earlier_format_signature,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SignedPayload) Reset() {
@@ -194,6 +260,13 @@ func (x *SignedPayload) GetSignature() []byte {
 func (x *SignedPayload) GetSignerKey() []byte {
 	if x != nil {
 		return x.SignerKey
+	}
+	return nil
+}
+
+func (x *SignedPayload) GetEarlierFormatSignature() []byte {
+	if x != nil {
+		return x.EarlierFormatSignature
 	}
 	return nil
 }
@@ -653,9 +726,12 @@ type Rollback struct {
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	SourceVersion uint64                 `protobuf:"varint,2,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	// That of source_version.
-	ModelHash     []byte `protobuf:"bytes,3,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModelHash []byte `protobuf:"bytes,3,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
+	// Set in the records after a Restore that fill the numbers through Study.resume_version. Only the last
+	// has the restored head's model. The others have the hash of no bytes, and create skipped versions.
+	FollowsRestore bool `protobuf:"varint,120,opt,name=follows_restore,json=followsRestore,proto3" json:"follows_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
@@ -707,6 +783,13 @@ func (x *Rollback) GetModelHash() []byte {
 		return x.ModelHash
 	}
 	return nil
+}
+
+func (x *Rollback) GetFollowsRestore() bool {
+	if x != nil {
+		return x.FollowsRestore
+	}
+	return false
 }
 
 // ExcludeMandates permanently ends the coverage of the patients who granted the
@@ -893,7 +976,8 @@ type OpenRound struct {
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Must be the number of the last round plus 1.
-	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Round         uint64     `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Plan          *RoundPlan `protobuf:"bytes,180,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +1033,13 @@ func (x *OpenRound) GetRound() uint64 {
 	return 0
 }
 
+func (x *OpenRound) GetPlan() *RoundPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -973,8 +1064,11 @@ type Publish struct {
 	WeightCap uint32 `protobuf:"varint,33,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
 	// As in Version. It requires Round.estimates_count.
 	ContributorEstimate *CountEstimate `protobuf:"bytes,70,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Arrivals            *RoundArrivals `protobuf:"bytes,180,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// The ledger keeps a study's latest updates for the aggregators, and does not interpret them.
+	TurnUpdate    *TurnUpdate `protobuf:"bytes,181,opt,name=turn_update,json=turnUpdate,proto3" json:"turn_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1119,6 +1213,20 @@ func (x *Publish) GetContributorEstimate() *CountEstimate {
 	return nil
 }
 
+func (x *Publish) GetArrivals() *RoundArrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *Publish) GetTurnUpdate() *TurnUpdate {
+	if x != nil {
+		return x.TurnUpdate
+	}
+	return nil
+}
+
 // RequestQuery sets Study.pending_query. A study has at most one, until its round is published or aborted.
 type RequestQuery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,12 +1291,15 @@ func (x *RequestQuery) GetRefusal() string {
 }
 
 type AbortRound struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Counts        *RoundCounts           `protobuf:"bytes,5,opt,name=counts,proto3" json:"counts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StudyId  uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round    uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Reason   string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Counts   *RoundCounts           `protobuf:"bytes,5,opt,name=counts,proto3" json:"counts,omitempty"`
+	Arrivals *RoundArrivals         `protobuf:"bytes,180,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// As in Publish.
+	TurnUpdate    *TurnUpdate `protobuf:"bytes,181,opt,name=turn_update,json=turnUpdate,proto3" json:"turn_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,17 +1369,45 @@ func (x *AbortRound) GetCounts() *RoundCounts {
 	return nil
 }
 
-// Restore follows the last record of a backup, and has that record's time. Later
-// revocations may be lost, so it suspends every active mandate, although
-// Record.ended is empty. Payloads after it are signed for cluster_id.
+func (x *AbortRound) GetArrivals() *RoundArrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *AbortRound) GetTurnUpdate() *TurnUpdate {
+	if x != nil {
+		return x.TurnUpdate
+	}
+	return nil
+}
+
+// Restore follows the last restored record, and has that record's time. Payloads after it are signed
+// for cluster_id. From format version 4, it aborts every open round.
+//
+// Without log_complete, later revocations may be lost, so it suspends every active mandate, although Record.ended
+// is empty. From format version 4, it then also suspends every study, and sets Study.lost_charge and Study.resume_version.
 type Restore struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PreviousClusterId []byte                 `protobuf:"bytes,1,opt,name=previous_cluster_id,json=previousClusterId,proto3" json:"previous_cluster_id,omitempty"`
 	ClusterId         []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// By the operator's clock. It has no effect on ledger time.
 	RestoreTimeMs int64 `protobuf:"varint,3,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The previous cluster acknowledged nothing after the last restored record, so mandates and credentials continue.
+	LogComplete bool `protobuf:"varint,120,opt,name=log_complete,json=logComplete,proto3" json:"log_complete,omitempty"`
+	// For how long the previous cluster may have served after the end of an incomplete log.
+	GapDurationMs uint64 `protobuf:"varint,121,opt,name=gap_duration_ms,json=gapDurationMs,proto3" json:"gap_duration_ms,omitempty"`
+	// With log_complete: the surviving nodes that confirmed when the previous cluster stopped.
+	Witnesses []string `protobuf:"bytes,122,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The names of the registrars whose ReconcileAccounts must precede the next grant, sorted.
+	Registrars []string `protobuf:"bytes,123,rep,name=registrars,proto3" json:"registrars,omitempty"`
+	// The highest versions that surviving nodes saw, for the studies whose restored head is lower.
+	SeenVersions []*LostModel `protobuf:"bytes,124,rep,name=seen_versions,json=seenVersions,proto3" json:"seen_versions,omitempty"`
+	// The number of clusters from earlier restores of the same log that have served. Each has skipped version numbers too.
+	ReplacedClusterCount uint32 `protobuf:"varint,260,opt,name=replaced_cluster_count,json=replacedClusterCount,proto3" json:"replaced_cluster_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -1322,6 +1461,85 @@ func (x *Restore) GetRestoreTimeMs() int64 {
 	return 0
 }
 
+func (x *Restore) GetLogComplete() bool {
+	if x != nil {
+		return x.LogComplete
+	}
+	return false
+}
+
+func (x *Restore) GetGapDurationMs() uint64 {
+	if x != nil {
+		return x.GapDurationMs
+	}
+	return 0
+}
+
+func (x *Restore) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Restore) GetRegistrars() []string {
+	if x != nil {
+		return x.Registrars
+	}
+	return nil
+}
+
+func (x *Restore) GetSeenVersions() []*LostModel {
+	if x != nil {
+		return x.SeenVersions
+	}
+	return nil
+}
+
+func (x *Restore) GetReplacedClusterCount() uint32 {
+	if x != nil {
+		return x.ReplacedClusterCount
+	}
+	return 0
+}
+
+// ReconcileAccounts states that the registrar in Command.actor has repeated the key replacements and closures that a restore lost.
+type ReconcileAccounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconcileAccounts) Reset() {
+	*x = ReconcileAccounts{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileAccounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileAccounts) ProtoMessage() {}
+
+func (x *ReconcileAccounts) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileAccounts.ProtoReflect.Descriptor instead.
+func (*ReconcileAccounts) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
+}
+
 // RevokeCredential makes the ledger refuse client certificates.
 type RevokeCredential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1336,7 +1554,7 @@ type RevokeCredential struct {
 
 func (x *RevokeCredential) Reset() {
 	*x = RevokeCredential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1566,7 @@ func (x *RevokeCredential) String() string {
 func (*RevokeCredential) ProtoMessage() {}
 
 func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1579,7 @@ func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
 func (*RevokeCredential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeCredential) GetSerialNumber() []byte {
@@ -1392,7 +1610,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1622,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1635,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Credential) GetSerialNumber() []byte {
@@ -1459,7 +1677,7 @@ type ArchiveKey struct {
 
 func (x *ArchiveKey) Reset() {
 	*x = ArchiveKey{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1689,7 @@ func (x *ArchiveKey) String() string {
 func (*ArchiveKey) ProtoMessage() {}
 
 func (x *ArchiveKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1702,7 @@ func (x *ArchiveKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveKey.ProtoReflect.Descriptor instead.
 func (*ArchiveKey) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveKey) GetKey() []byte {
@@ -1525,7 +1743,7 @@ type LostModel struct {
 
 func (x *LostModel) Reset() {
 	*x = LostModel{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1755,7 @@ func (x *LostModel) String() string {
 func (*LostModel) ProtoMessage() {}
 
 func (x *LostModel) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1768,7 @@ func (x *LostModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostModel.ProtoReflect.Descriptor instead.
 func (*LostModel) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostModel) GetStudyId() uint32 {
@@ -1583,7 +1801,7 @@ type HistoryLoss struct {
 
 func (x *HistoryLoss) Reset() {
 	*x = HistoryLoss{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1813,7 @@ func (x *HistoryLoss) String() string {
 func (*HistoryLoss) ProtoMessage() {}
 
 func (x *HistoryLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1826,7 @@ func (x *HistoryLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryLoss.ProtoReflect.Descriptor instead.
 func (*HistoryLoss) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HistoryLoss) GetSegmentHashes() [][]byte {
@@ -1639,7 +1857,157 @@ func (x *HistoryLoss) GetRepaired() bool {
 	return false
 }
 
-// MarkBenchmarkCluster is accepted only as the first record, and cannot be undone.
+// LogArchiveEvent changes the LogArchiveState.
+type LogArchiveEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  LogArchiveEvent_Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=fedfence.v1.LogArchiveEvent_Kind" json:"kind,omitempty"`
+	// ATTACHED and DETACHED: the Raft term of the leader that decided. The command is rejected in another term.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// VERIFIED: the last position of the replay.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogArchiveEvent) Reset() {
+	*x = LogArchiveEvent{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogArchiveEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogArchiveEvent) ProtoMessage() {}
+
+func (x *LogArchiveEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogArchiveEvent.ProtoReflect.Descriptor instead.
+func (*LogArchiveEvent) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LogArchiveEvent) GetKind() LogArchiveEvent_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return LogArchiveEvent_KIND_UNSPECIFIED
+}
+
+func (x *LogArchiveEvent) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogArchiveEvent) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type LogArchiveState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attached bool                   `protobuf:"varint,1,opt,name=attached,proto3" json:"attached,omitempty"`
+	// Those of the last attachment or detachment, or 0 if the cluster has never had an archive.
+	ChangePosition uint64 `protobuf:"varint,2,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
+	ChangeTimeMs   int64  `protobuf:"varint,3,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
+	// Those of the last replay, or 0.
+	VerifiedPosition uint64 `protobuf:"varint,4,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
+	VerifiedTimeMs   int64  `protobuf:"varint,5,opt,name=verified_time_ms,json=verifiedTimeMs,proto3" json:"verified_time_ms,omitempty"`
+	// The number of the cluster's LogArchiveEvent records.
+	EventCount    uint64 `protobuf:"varint,6,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogArchiveState) Reset() {
+	*x = LogArchiveState{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogArchiveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogArchiveState) ProtoMessage() {}
+
+func (x *LogArchiveState) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogArchiveState.ProtoReflect.Descriptor instead.
+func (*LogArchiveState) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LogArchiveState) GetAttached() bool {
+	if x != nil {
+		return x.Attached
+	}
+	return false
+}
+
+func (x *LogArchiveState) GetChangePosition() uint64 {
+	if x != nil {
+		return x.ChangePosition
+	}
+	return 0
+}
+
+func (x *LogArchiveState) GetChangeTimeMs() int64 {
+	if x != nil {
+		return x.ChangeTimeMs
+	}
+	return 0
+}
+
+func (x *LogArchiveState) GetVerifiedPosition() uint64 {
+	if x != nil {
+		return x.VerifiedPosition
+	}
+	return 0
+}
+
+func (x *LogArchiveState) GetVerifiedTimeMs() int64 {
+	if x != nil {
+		return x.VerifiedTimeMs
+	}
+	return 0
+}
+
+func (x *LogArchiveState) GetEventCount() uint64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+// MarkBenchmarkCluster is accepted only as the first record other than a LogArchiveEvent, and cannot be undone.
 type MarkBenchmarkCluster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1648,7 +2016,7 @@ type MarkBenchmarkCluster struct {
 
 func (x *MarkBenchmarkCluster) Reset() {
 	*x = MarkBenchmarkCluster{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +2028,7 @@ func (x *MarkBenchmarkCluster) String() string {
 func (*MarkBenchmarkCluster) ProtoMessage() {}
 
 func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +2041,62 @@ func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{25}
+}
+
+// Validity bounds the ledger states in which a command can apply. Take it from ClusterInfo, and keep it in a retry.
+type Validity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rules of this cluster version judge the command.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The ledger time from which the command no longer applies. It has no effect below cluster_version 4.
+	ExpiryMs      int64 `protobuf:"varint,2,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Validity) Reset() {
+	*x = Validity{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Validity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Validity) ProtoMessage() {}
+
+func (x *Validity) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Validity.ProtoReflect.Descriptor instead.
+func (*Validity) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Validity) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Validity) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
 }
 
 // Command is one input of the ledger state machine. Repeating an accepted
@@ -1712,7 +2135,12 @@ type Command struct {
 	//	*Command_RotateSecret
 	//	*Command_AddArchiveKey
 	//	*Command_AcceptHistoryLoss
+	//	*Command_LogArchiveEvent
 	//	*Command_RejectGrant
+	//	*Command_DeviceLink
+	//	*Command_DeviceRemoval
+	//	*Command_ReconcileAccounts
+	//	*Command_StoreDeviceReports
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of the person who made the command. The command is rejected if it is
 	// revoked or, from cluster version 3, has expired. Otherwise the command registers it.
@@ -1720,13 +2148,15 @@ type Command struct {
 	// Set if an enrollment code of the registrar in actor authorizes the command: the number of
 	// revocations of that registrar's credentials when the code was issued. A later one cancels the code.
 	RegistrarRevocationCount *uint32 `protobuf:"varint,21,opt,name=registrar_revocation_count,json=registrarRevocationCount,proto3,oneof" json:"registrar_revocation_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Only for a researcher's, reviewer's or registrar's command. A signed write has its validity in its payload.
+	Validity      *Validity `protobuf:"bytes,102,opt,name=validity,proto3" json:"validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2168,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2181,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1991,10 +2421,55 @@ func (x *Command) GetAcceptHistoryLoss() *HistoryLoss {
 	return nil
 }
 
+func (x *Command) GetLogArchiveEvent() *LogArchiveEvent {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LogArchiveEvent); ok {
+			return x.LogArchiveEvent
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRejectGrant() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RejectGrant); ok {
 			return x.RejectGrant
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeviceLink() *SignedPayload {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeviceLink); ok {
+			return x.DeviceLink
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeviceRemoval() *SignedPayload {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeviceRemoval); ok {
+			return x.DeviceRemoval
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReconcileAccounts() *ReconcileAccounts {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReconcileAccounts); ok {
+			return x.ReconcileAccounts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStoreDeviceReports() *StoreDeviceReports {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StoreDeviceReports); ok {
+			return x.StoreDeviceReports
 		}
 	}
 	return nil
@@ -2012,6 +2487,13 @@ func (x *Command) GetRegistrarRevocationCount() uint32 {
 		return *x.RegistrarRevocationCount
 	}
 	return 0
+}
+
+func (x *Command) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
 }
 
 type isCommand_Kind interface {
@@ -2115,10 +2597,31 @@ type Command_AcceptHistoryLoss struct {
 	AcceptHistoryLoss *HistoryLoss `protobuf:"bytes,62,opt,name=accept_history_loss,json=acceptHistoryLoss,proto3,oneof"`
 }
 
+type Command_LogArchiveEvent struct {
+	LogArchiveEvent *LogArchiveEvent `protobuf:"bytes,110,opt,name=log_archive_event,json=logArchiveEvent,proto3,oneof"`
+}
+
 type Command_RejectGrant struct {
 	// The hash of a patient's write that failed authentication, followed by a zero byte if it has no signer_key.
-	// The command makes that rejection final, and has no record.
+	// The command makes that rejection final, and has no record. Only replicas of an earlier release propose it.
 	RejectGrant []byte `protobuf:"bytes,63,opt,name=reject_grant,json=rejectGrant,proto3,oneof"`
+}
+
+type Command_DeviceLink struct {
+	// Both are identified by the hash of their payload.
+	DeviceLink *SignedPayload `protobuf:"bytes,100,opt,name=device_link,json=deviceLink,proto3,oneof"`
+}
+
+type Command_DeviceRemoval struct {
+	DeviceRemoval *SignedPayload `protobuf:"bytes,101,opt,name=device_removal,json=deviceRemoval,proto3,oneof"`
+}
+
+type Command_ReconcileAccounts struct {
+	ReconcileAccounts *ReconcileAccounts `protobuf:"bytes,120,opt,name=reconcile_accounts,json=reconcileAccounts,proto3,oneof"`
+}
+
+type Command_StoreDeviceReports struct {
+	StoreDeviceReports *StoreDeviceReports `protobuf:"bytes,350,opt,name=store_device_reports,json=storeDeviceReports,proto3,oneof"`
 }
 
 func (*Command_Enroll) isCommand_Kind() {}
@@ -2169,7 +2672,17 @@ func (*Command_AddArchiveKey) isCommand_Kind() {}
 
 func (*Command_AcceptHistoryLoss) isCommand_Kind() {}
 
+func (*Command_LogArchiveEvent) isCommand_Kind() {}
+
 func (*Command_RejectGrant) isCommand_Kind() {}
+
+func (*Command_DeviceLink) isCommand_Kind() {}
+
+func (*Command_DeviceRemoval) isCommand_Kind() {}
+
+func (*Command_ReconcileAccounts) isCommand_Kind() {}
+
+func (*Command_StoreDeviceReports) isCommand_Kind() {}
 
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
@@ -2195,14 +2708,16 @@ type Record struct {
 	// Terms.consent_position excludes.
 	Retired []uint32 `protobuf:"varint,9,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	// rollback: the number of the new version.
-	Version       uint64 `protobuf:"varint,40,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,40,opt,name=version,proto3" json:"version,omitempty"`
+	// revocation of format 2: the ID of the study that it names.
+	RevokedStudyId uint32 `protobuf:"varint,100,opt,name=revoked_study_id,json=revokedStudyId,proto3" json:"revoked_study_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2729,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2742,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -2300,6 +2815,13 @@ func (x *Record) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Record) GetRevokedStudyId() uint32 {
+	if x != nil {
+		return x.RevokedStudyId
+	}
+	return 0
+}
+
 // Rejection explains why a request changed nothing. Calls attach it to their
 // error as a detail.
 type Rejection struct {
@@ -2311,14 +2833,16 @@ type Rejection struct {
 	// MANDATE_NOT_COVERING: bitmap of the offending indexes.
 	Uncovered []byte `protobuf:"bytes,4,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
 	// REQUEST_EXPIRED: the current time.
-	TimeMs        int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// QUOTA_EXCEEDED: the ledger could not store the rejection, so another attempt may apply.
+	IsRetryable   bool `protobuf:"varint,100,opt,name=is_retryable,json=isRetryable,proto3" json:"is_retryable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[25]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2854,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[25]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2867,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -2381,18 +2905,27 @@ func (x *Rejection) GetTimeMs() int64 {
 	return 0
 }
 
-// Result is the outcome of one command: exactly one field is set.
+func (x *Rejection) GetIsRetryable() bool {
+	if x != nil {
+		return x.IsRetryable
+	}
+	return false
+}
+
+// Result is the outcome of one command: either record or rejection is set.
 type Result struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Rejection     *Rejection             `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Record    *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Rejection *Rejection             `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The position that the log archive must reach before a caller gets this result, or 0 if it is detached.
+	ArchivePosition uint64 `protobuf:"varint,110,opt,name=archive_position,json=archivePosition,proto3" json:"archive_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2937,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2950,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -2434,16 +2967,24 @@ func (x *Result) GetRejection() *Rejection {
 	return nil
 }
 
+func (x *Result) GetArchivePosition() uint64 {
+	if x != nil {
+		return x.ArchivePosition
+	}
+	return 0
+}
+
 var File_fedfence_v1_record_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/node_trust.proto\x1a\x17fedfence/v1/study.proto\"f\n" +
+	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x1ffedfence/v1/device_status.proto\x1a\x1cfedfence/v1/node_trust.proto\x1a\x17fedfence/v1/study.proto\"\xa1\x01\n" +
 	"\rSignedPayload\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
-	"signer_key\x182 \x01(\fR\tsignerKey\"=\n" +
+	"signer_key\x182 \x01(\fR\tsignerKey\x129\n" +
+	"\x18earlier_format_signature\x18\xe6\x01 \x01(\fR\x16earlierFormatSignature\"=\n" +
 	"\n" +
 	"MandateRef\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
@@ -2481,12 +3022,13 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"AmendTerms\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x120\n" +
-	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"k\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"\x94\x01\n" +
 	"\bRollback\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12%\n" +
 	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\x12\x1d\n" +
 	"\n" +
-	"model_hash\x18\x03 \x01(\fR\tmodelHash\"^\n" +
+	"model_hash\x18\x03 \x01(\fR\tmodelHash\x12'\n" +
+	"\x0ffollows_restore\x18x \x01(\bR\x0efollowsRestore\"^\n" +
 	"\x0fExcludeMandates\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x16\n" +
@@ -2497,11 +3039,12 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\x03 \x01(\x03R\vstartTimeMs\"N\n" +
 	"\fAcquireEpoch\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12#\n" +
-	"\rcurrent_epoch\x18\x02 \x01(\x04R\fcurrentEpoch\"R\n" +
+	"\rcurrent_epoch\x18\x02 \x01(\x04R\fcurrentEpoch\"\x7f\n" +
 	"\tOpenRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"\x87\x05\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12+\n" +
+	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\"\xfb\x05\n" +
 	"\aPublish\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2521,23 +3064,38 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0enext_clip_norm\x18  \x01(\x01R\fnextClipNorm\x12\x1d\n" +
 	"\n" +
 	"weight_cap\x18! \x01(\rR\tweightCap\x12M\n" +
-	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"m\n" +
+	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x127\n" +
+	"\barrivals\x18\xb4\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\x129\n" +
+	"\vturn_update\x18\xb5\x01 \x01(\v2\x17.fedfence.v1.TurnUpdateR\n" +
+	"turnUpdate\"m\n" +
 	"\fRequestQuery\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
 	"\x05query\x18\x02 \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x9d\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x91\x02\n" +
 	"\n" +
 	"AbortRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
-	"\x06counts\x18\x05 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\"\x80\x01\n" +
+	"\x06counts\x18\x05 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x127\n" +
+	"\barrivals\x18\xb4\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\x129\n" +
+	"\vturn_update\x18\xb5\x01 \x01(\v2\x17.fedfence.v1.TurnUpdateR\n" +
+	"turnUpdate\"\xfd\x02\n" +
 	"\aRestore\x12.\n" +
 	"\x13previous_cluster_id\x18\x01 \x01(\fR\x11previousClusterId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12&\n" +
-	"\x0frestore_time_ms\x18\x03 \x01(\x03R\rrestoreTimeMs\"O\n" +
+	"\x0frestore_time_ms\x18\x03 \x01(\x03R\rrestoreTimeMs\x12!\n" +
+	"\flog_complete\x18x \x01(\bR\vlogComplete\x12&\n" +
+	"\x0fgap_duration_ms\x18y \x01(\x04R\rgapDurationMs\x12\x1c\n" +
+	"\twitnesses\x18z \x03(\tR\twitnesses\x12\x1e\n" +
+	"\n" +
+	"registrars\x18{ \x03(\tR\n" +
+	"registrars\x12;\n" +
+	"\rseen_versions\x18| \x03(\v2\x16.fedfence.v1.LostModelR\fseenVersions\x125\n" +
+	"\x16replaced_cluster_count\x18\x84\x02 \x01(\rR\x14replacedClusterCount\"\x13\n" +
+	"\x11ReconcileAccounts\"O\n" +
 	"\x10RevokeCredential\x12#\n" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\"f\n" +
@@ -2560,8 +3118,28 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0esegment_hashes\x18\x01 \x03(\fR\rsegmentHashes\x12.\n" +
 	"\x06models\x18\x02 \x03(\v2\x16.fedfence.v1.LostModelR\x06models\x129\n" +
 	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\x12\x1a\n" +
-	"\brepaired\x18\x04 \x01(\bR\brepaired\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\x89\x0e\n" +
+	"\brepaired\x18\x04 \x01(\bR\brepaired\"\xcf\x01\n" +
+	"\x0fLogArchiveEvent\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.fedfence.v1.LogArchiveEvent.KindR\x04kind\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"U\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_ATTACHED\x10\x01\x12\x11\n" +
+	"\rKIND_DETACHED\x10\x02\x12\x11\n" +
+	"\rKIND_VERIFIED\x10\x03\"\xf4\x01\n" +
+	"\x0fLogArchiveState\x12\x1a\n" +
+	"\battached\x18\x01 \x01(\bR\battached\x12'\n" +
+	"\x0fchange_position\x18\x02 \x01(\x04R\x0echangePosition\x12$\n" +
+	"\x0echange_time_ms\x18\x03 \x01(\x03R\fchangeTimeMs\x12+\n" +
+	"\x11verified_position\x18\x04 \x01(\x04R\x10verifiedPosition\x12(\n" +
+	"\x10verified_time_ms\x18\x05 \x01(\x03R\x0everifiedTimeMs\x12\x1f\n" +
+	"\vevent_count\x18\x06 \x01(\x04R\n" +
+	"eventCount\"\x16\n" +
+	"\x14MarkBenchmarkCluster\"P\n" +
+	"\bValidity\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
+	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"\xb3\x11\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2596,14 +3174,21 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x12@\n" +
 	"\rrotate_secret\x18< \x01(\v2\x19.fedfence.v1.RotateSecretH\x00R\frotateSecret\x12A\n" +
 	"\x0fadd_archive_key\x18= \x01(\v2\x17.fedfence.v1.ArchiveKeyH\x00R\raddArchiveKey\x12J\n" +
-	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x12#\n" +
-	"\freject_grant\x18? \x01(\fH\x00R\vrejectGrant\x127\n" +
+	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x12J\n" +
+	"\x11log_archive_event\x18n \x01(\v2\x1c.fedfence.v1.LogArchiveEventH\x00R\x0flogArchiveEvent\x12#\n" +
+	"\freject_grant\x18? \x01(\fH\x00R\vrejectGrant\x12=\n" +
+	"\vdevice_link\x18d \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\n" +
+	"deviceLink\x12C\n" +
+	"\x0edevice_removal\x18e \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rdeviceRemoval\x12O\n" +
+	"\x12reconcile_accounts\x18x \x01(\v2\x1e.fedfence.v1.ReconcileAccountsH\x00R\x11reconcileAccounts\x12T\n" +
+	"\x14store_device_reports\x18\xde\x02 \x01(\v2\x1f.fedfence.v1.StoreDeviceReportsH\x00R\x12storeDeviceReports\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credential\x12A\n" +
-	"\x1aregistrar_revocation_count\x18\x15 \x01(\rH\x01R\x18registrarRevocationCount\x88\x01\x01B\x06\n" +
+	"\x1aregistrar_revocation_count\x18\x15 \x01(\rH\x01R\x18registrarRevocationCount\x88\x01\x01\x121\n" +
+	"\bvalidity\x18f \x01(\v2\x15.fedfence.v1.ValidityR\bvalidityB\x06\n" +
 	"\x04kindB\x1d\n" +
-	"\x1b_registrar_revocation_count\"\xec\x02\n" +
+	"\x1b_registrar_revocation_count\"\x96\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -2614,16 +3199,19 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\bstudy_id\x18\a \x01(\rR\astudyId\x12%\n" +
 	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\x12\x18\n" +
 	"\aretired\x18\t \x03(\rR\aretired\x12\x18\n" +
-	"\aversion\x18( \x01(\x04R\aversion\"\xbd\x01\n" +
+	"\aversion\x18( \x01(\x04R\aversion\x12(\n" +
+	"\x10revoked_study_id\x18d \x01(\rR\x0erevokedStudyId\"\xe0\x01\n" +
 	"\tRejection\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.fedfence.v1.RejectionReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
 	"\x10current_position\x18\x03 \x01(\x04R\x0fcurrentPosition\x12\x1c\n" +
 	"\tuncovered\x18\x04 \x01(\fR\tuncovered\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12!\n" +
+	"\fis_retryable\x18d \x01(\bR\visRetryable\"\x96\x01\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xef\x06\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection\x12)\n" +
+	"\x10archive_position\x18n \x01(\x04R\x0farchivePosition*\xc0\a\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -2648,7 +3236,9 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13\x12#\n" +
 	"\x1fREJECTION_REASON_CODE_CANCELLED\x102\x12#\n" +
 	"\x1fREJECTION_REASON_ACCOUNT_CLOSED\x10<\x12#\n" +
-	"\x1fREJECTION_REASON_QUOTA_EXCEEDED\x10FB\xb0\x01\n" +
+	"\x1fREJECTION_REASON_QUOTA_EXCEEDED\x10F\x12*\n" +
+	"&REJECTION_REASON_AWAITS_RECONCILIATION\x10x\x12#\n" +
+	"\x1fREJECTION_REASON_DEVICE_REMOVED\x10dB\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -2663,99 +3253,121 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_record_proto_rawDescData
 }
 
-var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
-	(*SignedPayload)(nil),        // 1: fedfence.v1.SignedPayload
-	(*MandateRef)(nil),           // 2: fedfence.v1.MandateRef
-	(*Enroll)(nil),               // 3: fedfence.v1.Enroll
-	(*RegistrarRevoke)(nil),      // 4: fedfence.v1.RegistrarRevoke
-	(*RotateKey)(nil),            // 5: fedfence.v1.RotateKey
-	(*ModelHolder)(nil),          // 6: fedfence.v1.ModelHolder
-	(*CreateStudy)(nil),          // 7: fedfence.v1.CreateStudy
-	(*AmendTerms)(nil),           // 8: fedfence.v1.AmendTerms
-	(*Rollback)(nil),             // 9: fedfence.v1.Rollback
-	(*ExcludeMandates)(nil),      // 10: fedfence.v1.ExcludeMandates
-	(*SetStudyState)(nil),        // 11: fedfence.v1.SetStudyState
-	(*AcquireEpoch)(nil),         // 12: fedfence.v1.AcquireEpoch
-	(*OpenRound)(nil),            // 13: fedfence.v1.OpenRound
-	(*Publish)(nil),              // 14: fedfence.v1.Publish
-	(*RequestQuery)(nil),         // 15: fedfence.v1.RequestQuery
-	(*AbortRound)(nil),           // 16: fedfence.v1.AbortRound
-	(*Restore)(nil),              // 17: fedfence.v1.Restore
-	(*RevokeCredential)(nil),     // 18: fedfence.v1.RevokeCredential
-	(*Credential)(nil),           // 19: fedfence.v1.Credential
-	(*ArchiveKey)(nil),           // 20: fedfence.v1.ArchiveKey
-	(*LostModel)(nil),            // 21: fedfence.v1.LostModel
-	(*HistoryLoss)(nil),          // 22: fedfence.v1.HistoryLoss
-	(*MarkBenchmarkCluster)(nil), // 23: fedfence.v1.MarkBenchmarkCluster
-	(*Command)(nil),              // 24: fedfence.v1.Command
-	(*Record)(nil),               // 25: fedfence.v1.Record
-	(*Rejection)(nil),            // 26: fedfence.v1.Rejection
-	(*Result)(nil),               // 27: fedfence.v1.Result
-	(*Terms)(nil),                // 28: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 29: fedfence.v1.RoundConfig
-	(*Query)(nil),                // 30: fedfence.v1.Query
-	(StudyState)(0),              // 31: fedfence.v1.StudyState
-	(*RoundCounts)(nil),          // 32: fedfence.v1.RoundCounts
-	(*ClippedShare)(nil),         // 33: fedfence.v1.ClippedShare
-	(*CountEstimate)(nil),        // 34: fedfence.v1.CountEstimate
-	(*Review)(nil),               // 35: fedfence.v1.Review
-	(*RotateSecret)(nil),         // 36: fedfence.v1.RotateSecret
+	(LogArchiveEvent_Kind)(0),    // 1: fedfence.v1.LogArchiveEvent.Kind
+	(*SignedPayload)(nil),        // 2: fedfence.v1.SignedPayload
+	(*MandateRef)(nil),           // 3: fedfence.v1.MandateRef
+	(*Enroll)(nil),               // 4: fedfence.v1.Enroll
+	(*RegistrarRevoke)(nil),      // 5: fedfence.v1.RegistrarRevoke
+	(*RotateKey)(nil),            // 6: fedfence.v1.RotateKey
+	(*ModelHolder)(nil),          // 7: fedfence.v1.ModelHolder
+	(*CreateStudy)(nil),          // 8: fedfence.v1.CreateStudy
+	(*AmendTerms)(nil),           // 9: fedfence.v1.AmendTerms
+	(*Rollback)(nil),             // 10: fedfence.v1.Rollback
+	(*ExcludeMandates)(nil),      // 11: fedfence.v1.ExcludeMandates
+	(*SetStudyState)(nil),        // 12: fedfence.v1.SetStudyState
+	(*AcquireEpoch)(nil),         // 13: fedfence.v1.AcquireEpoch
+	(*OpenRound)(nil),            // 14: fedfence.v1.OpenRound
+	(*Publish)(nil),              // 15: fedfence.v1.Publish
+	(*RequestQuery)(nil),         // 16: fedfence.v1.RequestQuery
+	(*AbortRound)(nil),           // 17: fedfence.v1.AbortRound
+	(*Restore)(nil),              // 18: fedfence.v1.Restore
+	(*ReconcileAccounts)(nil),    // 19: fedfence.v1.ReconcileAccounts
+	(*RevokeCredential)(nil),     // 20: fedfence.v1.RevokeCredential
+	(*Credential)(nil),           // 21: fedfence.v1.Credential
+	(*ArchiveKey)(nil),           // 22: fedfence.v1.ArchiveKey
+	(*LostModel)(nil),            // 23: fedfence.v1.LostModel
+	(*HistoryLoss)(nil),          // 24: fedfence.v1.HistoryLoss
+	(*LogArchiveEvent)(nil),      // 25: fedfence.v1.LogArchiveEvent
+	(*LogArchiveState)(nil),      // 26: fedfence.v1.LogArchiveState
+	(*MarkBenchmarkCluster)(nil), // 27: fedfence.v1.MarkBenchmarkCluster
+	(*Validity)(nil),             // 28: fedfence.v1.Validity
+	(*Command)(nil),              // 29: fedfence.v1.Command
+	(*Record)(nil),               // 30: fedfence.v1.Record
+	(*Rejection)(nil),            // 31: fedfence.v1.Rejection
+	(*Result)(nil),               // 32: fedfence.v1.Result
+	(*Terms)(nil),                // 33: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 34: fedfence.v1.RoundConfig
+	(*Query)(nil),                // 35: fedfence.v1.Query
+	(StudyState)(0),              // 36: fedfence.v1.StudyState
+	(*RoundPlan)(nil),            // 37: fedfence.v1.RoundPlan
+	(*RoundCounts)(nil),          // 38: fedfence.v1.RoundCounts
+	(*ClippedShare)(nil),         // 39: fedfence.v1.ClippedShare
+	(*CountEstimate)(nil),        // 40: fedfence.v1.CountEstimate
+	(*RoundArrivals)(nil),        // 41: fedfence.v1.RoundArrivals
+	(*TurnUpdate)(nil),           // 42: fedfence.v1.TurnUpdate
+	(*Review)(nil),               // 43: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 44: fedfence.v1.RotateSecret
+	(*StoreDeviceReports)(nil),   // 45: fedfence.v1.StoreDeviceReports
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	28, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	29, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
-	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	30, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
-	28, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	29, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
-	31, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
-	6,  // 7: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	32, // 8: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	33, // 9: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
-	34, // 10: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
-	30, // 11: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
-	32, // 12: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	21, // 13: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
-	21, // 14: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
-	3,  // 15: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
-	1,  // 16: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
-	1,  // 17: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
-	4,  // 18: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
-	5,  // 19: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
-	7,  // 20: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
-	8,  // 21: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
-	11, // 22: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
-	12, // 23: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
-	13, // 24: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
-	14, // 25: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
-	16, // 26: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
-	17, // 27: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
-	18, // 28: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	35, // 29: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
-	19, // 30: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
-	23, // 31: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
-	15, // 32: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
-	9,  // 33: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
-	10, // 34: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
-	1,  // 35: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	36, // 36: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
-	20, // 37: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
-	22, // 38: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
-	19, // 39: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	24, // 40: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 41: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 42: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 43: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	25, // 44: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	26, // 45: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	33, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	34, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	7,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
+	35, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
+	33, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	34, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	36, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	37, // 7: fedfence.v1.OpenRound.plan:type_name -> fedfence.v1.RoundPlan
+	7,  // 8: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
+	38, // 9: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	39, // 10: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
+	40, // 11: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	41, // 12: fedfence.v1.Publish.arrivals:type_name -> fedfence.v1.RoundArrivals
+	42, // 13: fedfence.v1.Publish.turn_update:type_name -> fedfence.v1.TurnUpdate
+	35, // 14: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
+	38, // 15: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	41, // 16: fedfence.v1.AbortRound.arrivals:type_name -> fedfence.v1.RoundArrivals
+	42, // 17: fedfence.v1.AbortRound.turn_update:type_name -> fedfence.v1.TurnUpdate
+	23, // 18: fedfence.v1.Restore.seen_versions:type_name -> fedfence.v1.LostModel
+	23, // 19: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
+	23, // 20: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
+	1,  // 21: fedfence.v1.LogArchiveEvent.kind:type_name -> fedfence.v1.LogArchiveEvent.Kind
+	4,  // 22: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
+	2,  // 23: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
+	2,  // 24: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
+	5,  // 25: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
+	6,  // 26: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
+	8,  // 27: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
+	9,  // 28: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
+	12, // 29: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
+	13, // 30: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
+	14, // 31: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
+	15, // 32: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
+	17, // 33: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
+	18, // 34: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
+	20, // 35: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	43, // 36: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	21, // 37: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	27, // 38: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	16, // 39: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
+	10, // 40: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
+	11, // 41: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
+	2,  // 42: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
+	44, // 43: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	22, // 44: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
+	24, // 45: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
+	25, // 46: fedfence.v1.Command.log_archive_event:type_name -> fedfence.v1.LogArchiveEvent
+	2,  // 47: fedfence.v1.Command.device_link:type_name -> fedfence.v1.SignedPayload
+	2,  // 48: fedfence.v1.Command.device_removal:type_name -> fedfence.v1.SignedPayload
+	19, // 49: fedfence.v1.Command.reconcile_accounts:type_name -> fedfence.v1.ReconcileAccounts
+	45, // 50: fedfence.v1.Command.store_device_reports:type_name -> fedfence.v1.StoreDeviceReports
+	21, // 51: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	28, // 52: fedfence.v1.Command.validity:type_name -> fedfence.v1.Validity
+	29, // 53: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	3,  // 54: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	3,  // 55: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 56: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	30, // 57: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	31, // 58: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2763,9 +3375,10 @@ func file_fedfence_v1_record_proto_init() {
 	if File_fedfence_v1_record_proto != nil {
 		return
 	}
+	file_fedfence_v1_device_status_proto_init()
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[23].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[27].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -2790,15 +3403,20 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_RotateSecret)(nil),
 		(*Command_AddArchiveKey)(nil),
 		(*Command_AcceptHistoryLoss)(nil),
+		(*Command_LogArchiveEvent)(nil),
 		(*Command_RejectGrant)(nil),
+		(*Command_DeviceLink)(nil),
+		(*Command_DeviceRemoval)(nil),
+		(*Command_ReconcileAccounts)(nil),
+		(*Command_StoreDeviceReports)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   27,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,7 +114,8 @@ type RevokePatientRequest struct {
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	PatientId []byte                 `protobuf:"bytes,2,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
 	// Also refuses every later grant. It cannot be undone.
-	ClosesAccount bool `protobuf:"varint,60,opt,name=closes_account,json=closesAccount,proto3" json:"closes_account,omitempty"`
+	ClosesAccount bool      `protobuf:"varint,60,opt,name=closes_account,json=closesAccount,proto3" json:"closes_account,omitempty"`
+	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +171,13 @@ func (x *RevokePatientRequest) GetClosesAccount() bool {
 	return false
 }
 
+func (x *RevokePatientRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type RevokePatientResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -219,6 +227,7 @@ type RotatePatientKeyRequest struct {
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	PatientId     []byte                 `protobuf:"bytes,2,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Validity      *Validity              `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +279,13 @@ func (x *RotatePatientKeyRequest) GetPatientId() []byte {
 func (x *RotatePatientKeyRequest) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *RotatePatientKeyRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
 	}
 	return nil
 }
@@ -326,6 +342,95 @@ func (x *RotatePatientKeyResponse) GetKeyGeneration() uint32 {
 	return 0
 }
 
+type ReconcileAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconcileAccountsRequest) Reset() {
+	*x = ReconcileAccountsRequest{}
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileAccountsRequest) ProtoMessage() {}
+
+func (x *ReconcileAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ReconcileAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_registrar_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReconcileAccountsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+type ReconcileAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The registrars for whom grants still wait.
+	RemainingRegistrars []string `protobuf:"bytes,1,rep,name=remaining_registrars,json=remainingRegistrars,proto3" json:"remaining_registrars,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ReconcileAccountsResponse) Reset() {
+	*x = ReconcileAccountsResponse{}
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileAccountsResponse) ProtoMessage() {}
+
+func (x *ReconcileAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ReconcileAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_registrar_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReconcileAccountsResponse) GetRemainingRegistrars() []string {
+	if x != nil {
+		return x.RemainingRegistrars
+	}
+	return nil
+}
+
 var File_fedfence_v1_registrar_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
@@ -334,29 +439,37 @@ const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
 	"\x15EnrollPatientsRequest\x125\n" +
 	"\venrollments\x18\x01 \x03(\v2\x13.fedfence.v1.EnrollR\venrollments\"O\n" +
 	"\x16EnrollPatientsResponse\x125\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"{\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\xae\x01\n" +
 	"\x14RevokePatientRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x02 \x01(\fR\tpatientId\x12%\n" +
-	"\x0ecloses_account\x18< \x01(\bR\rclosesAccount\"G\n" +
+	"\x0ecloses_account\x18< \x01(\bR\rclosesAccount\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"G\n" +
 	"\x15RevokePatientResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.fedfence.v1.ReceiptR\areceipt\"v\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.fedfence.v1.ReceiptR\areceipt\"\xa9\x01\n" +
 	"\x17RotatePatientKeyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x02 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"q\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"q\n" +
 	"\x18RotatePatientKeyResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.fedfence.v1.ReceiptR\areceipt\x12%\n" +
-	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration2\xa6\x02\n" +
+	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\"9\n" +
+	"\x18ReconcileAccountsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\"N\n" +
+	"\x19ReconcileAccountsResponse\x121\n" +
+	"\x14remaining_registrars\x18\x01 \x03(\tR\x13remainingRegistrars2\x8a\x03\n" +
 	"\x10RegistrarService\x12Y\n" +
 	"\x0eEnrollPatients\x12\".fedfence.v1.EnrollPatientsRequest\x1a#.fedfence.v1.EnrollPatientsResponse\x12V\n" +
 	"\rRevokePatient\x12!.fedfence.v1.RevokePatientRequest\x1a\".fedfence.v1.RevokePatientResponse\x12_\n" +
-	"\x10RotatePatientKey\x12$.fedfence.v1.RotatePatientKeyRequest\x1a%.fedfence.v1.RotatePatientKeyResponseB\xba\x01\n" +
+	"\x10RotatePatientKey\x12$.fedfence.v1.RotatePatientKeyRequest\x1a%.fedfence.v1.RotatePatientKeyResponse\x12b\n" +
+	"\x11ReconcileAccounts\x12%.fedfence.v1.ReconcileAccountsRequest\x1a&.fedfence.v1.ReconcileAccountsResponseB\xba\x01\n" +
 	"\x0fcom.fedfence.v1B\x15RegistrarServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -371,34 +484,41 @@ func file_fedfence_v1_registrar_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_registrar_service_proto_rawDescData
 }
 
-var file_fedfence_v1_registrar_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedfence_v1_registrar_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedfence_v1_registrar_service_proto_goTypes = []any{
-	(*EnrollPatientsRequest)(nil),    // 0: fedfence.v1.EnrollPatientsRequest
-	(*EnrollPatientsResponse)(nil),   // 1: fedfence.v1.EnrollPatientsResponse
-	(*RevokePatientRequest)(nil),     // 2: fedfence.v1.RevokePatientRequest
-	(*RevokePatientResponse)(nil),    // 3: fedfence.v1.RevokePatientResponse
-	(*RotatePatientKeyRequest)(nil),  // 4: fedfence.v1.RotatePatientKeyRequest
-	(*RotatePatientKeyResponse)(nil), // 5: fedfence.v1.RotatePatientKeyResponse
-	(*Enroll)(nil),                   // 6: fedfence.v1.Enroll
-	(*WriteOutcome)(nil),             // 7: fedfence.v1.WriteOutcome
-	(*Receipt)(nil),                  // 8: fedfence.v1.Receipt
+	(*EnrollPatientsRequest)(nil),     // 0: fedfence.v1.EnrollPatientsRequest
+	(*EnrollPatientsResponse)(nil),    // 1: fedfence.v1.EnrollPatientsResponse
+	(*RevokePatientRequest)(nil),      // 2: fedfence.v1.RevokePatientRequest
+	(*RevokePatientResponse)(nil),     // 3: fedfence.v1.RevokePatientResponse
+	(*RotatePatientKeyRequest)(nil),   // 4: fedfence.v1.RotatePatientKeyRequest
+	(*RotatePatientKeyResponse)(nil),  // 5: fedfence.v1.RotatePatientKeyResponse
+	(*ReconcileAccountsRequest)(nil),  // 6: fedfence.v1.ReconcileAccountsRequest
+	(*ReconcileAccountsResponse)(nil), // 7: fedfence.v1.ReconcileAccountsResponse
+	(*Enroll)(nil),                    // 8: fedfence.v1.Enroll
+	(*WriteOutcome)(nil),              // 9: fedfence.v1.WriteOutcome
+	(*Validity)(nil),                  // 10: fedfence.v1.Validity
+	(*Receipt)(nil),                   // 11: fedfence.v1.Receipt
 }
 var file_fedfence_v1_registrar_service_proto_depIdxs = []int32{
-	6, // 0: fedfence.v1.EnrollPatientsRequest.enrollments:type_name -> fedfence.v1.Enroll
-	7, // 1: fedfence.v1.EnrollPatientsResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	8, // 2: fedfence.v1.RevokePatientResponse.receipt:type_name -> fedfence.v1.Receipt
-	8, // 3: fedfence.v1.RotatePatientKeyResponse.receipt:type_name -> fedfence.v1.Receipt
-	0, // 4: fedfence.v1.RegistrarService.EnrollPatients:input_type -> fedfence.v1.EnrollPatientsRequest
-	2, // 5: fedfence.v1.RegistrarService.RevokePatient:input_type -> fedfence.v1.RevokePatientRequest
-	4, // 6: fedfence.v1.RegistrarService.RotatePatientKey:input_type -> fedfence.v1.RotatePatientKeyRequest
-	1, // 7: fedfence.v1.RegistrarService.EnrollPatients:output_type -> fedfence.v1.EnrollPatientsResponse
-	3, // 8: fedfence.v1.RegistrarService.RevokePatient:output_type -> fedfence.v1.RevokePatientResponse
-	5, // 9: fedfence.v1.RegistrarService.RotatePatientKey:output_type -> fedfence.v1.RotatePatientKeyResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8,  // 0: fedfence.v1.EnrollPatientsRequest.enrollments:type_name -> fedfence.v1.Enroll
+	9,  // 1: fedfence.v1.EnrollPatientsResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
+	10, // 2: fedfence.v1.RevokePatientRequest.validity:type_name -> fedfence.v1.Validity
+	11, // 3: fedfence.v1.RevokePatientResponse.receipt:type_name -> fedfence.v1.Receipt
+	10, // 4: fedfence.v1.RotatePatientKeyRequest.validity:type_name -> fedfence.v1.Validity
+	11, // 5: fedfence.v1.RotatePatientKeyResponse.receipt:type_name -> fedfence.v1.Receipt
+	0,  // 6: fedfence.v1.RegistrarService.EnrollPatients:input_type -> fedfence.v1.EnrollPatientsRequest
+	2,  // 7: fedfence.v1.RegistrarService.RevokePatient:input_type -> fedfence.v1.RevokePatientRequest
+	4,  // 8: fedfence.v1.RegistrarService.RotatePatientKey:input_type -> fedfence.v1.RotatePatientKeyRequest
+	6,  // 9: fedfence.v1.RegistrarService.ReconcileAccounts:input_type -> fedfence.v1.ReconcileAccountsRequest
+	1,  // 10: fedfence.v1.RegistrarService.EnrollPatients:output_type -> fedfence.v1.EnrollPatientsResponse
+	3,  // 11: fedfence.v1.RegistrarService.RevokePatient:output_type -> fedfence.v1.RevokePatientResponse
+	5,  // 12: fedfence.v1.RegistrarService.RotatePatientKey:output_type -> fedfence.v1.RotatePatientKeyResponse
+	7,  // 13: fedfence.v1.RegistrarService.ReconcileAccounts:output_type -> fedfence.v1.ReconcileAccountsResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_registrar_service_proto_init() }
@@ -414,7 +534,7 @@ func file_fedfence_v1_registrar_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_registrar_service_proto_rawDesc), len(file_fedfence_v1_registrar_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

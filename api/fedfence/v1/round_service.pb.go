@@ -123,8 +123,10 @@ type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 requests a snapshot.
 	AfterPosition uint64 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without it, the mandates of a snapshot are in granted.
+	AcceptsMandateBlocks bool `protobuf:"varint,190,opt,name=accepts_mandate_blocks,json=acceptsMandateBlocks,proto3" json:"accepts_mandate_blocks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -164,6 +166,123 @@ func (x *FollowRequest) GetAfterPosition() uint64 {
 	return 0
 }
 
+func (x *FollowRequest) GetAcceptsMandateBlocks() bool {
+	if x != nil {
+		return x.AcceptsMandateBlocks
+	}
+	return false
+}
+
+// MandateBlock holds ViewMandate values of one study as columns, in the order of their indexes.
+// A delta is the difference from the previous mandate's value, or from 0.
+type MandateBlock struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	StudyId             uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Scopes              []*Scope               `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	IndexDeltas         []uint32               `protobuf:"varint,3,rep,packed,name=index_deltas,json=indexDeltas,proto3" json:"index_deltas,omitempty"`
+	GrantPositionDeltas []int64                `protobuf:"zigzag64,4,rep,packed,name=grant_position_deltas,json=grantPositionDeltas,proto3" json:"grant_position_deltas,omitempty"`
+	ExpiryDeltasMs      []int64                `protobuf:"zigzag64,5,rep,packed,name=expiry_deltas_ms,json=expiryDeltasMs,proto3" json:"expiry_deltas_ms,omitempty"`
+	ScopeIndexes        []uint32               `protobuf:"varint,6,rep,packed,name=scope_indexes,json=scopeIndexes,proto3" json:"scope_indexes,omitempty"`
+	FirstIndexOffsets   []uint32               `protobuf:"varint,7,rep,packed,name=first_index_offsets,json=firstIndexOffsets,proto3" json:"first_index_offsets,omitempty"`
+	DeviceCounts        []uint32               `protobuf:"varint,8,rep,packed,name=device_counts,json=deviceCounts,proto3" json:"device_counts,omitempty"`
+	DeviceFingerprints  []byte                 `protobuf:"bytes,9,opt,name=device_fingerprints,json=deviceFingerprints,proto3" json:"device_fingerprints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *MandateBlock) Reset() {
+	*x = MandateBlock{}
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MandateBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MandateBlock) ProtoMessage() {}
+
+func (x *MandateBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MandateBlock.ProtoReflect.Descriptor instead.
+func (*MandateBlock) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MandateBlock) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *MandateBlock) GetScopes() []*Scope {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetIndexDeltas() []uint32 {
+	if x != nil {
+		return x.IndexDeltas
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetGrantPositionDeltas() []int64 {
+	if x != nil {
+		return x.GrantPositionDeltas
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetExpiryDeltasMs() []int64 {
+	if x != nil {
+		return x.ExpiryDeltasMs
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetScopeIndexes() []uint32 {
+	if x != nil {
+		return x.ScopeIndexes
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetFirstIndexOffsets() []uint32 {
+	if x != nil {
+		return x.FirstIndexOffsets
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetDeviceCounts() []uint32 {
+	if x != nil {
+		return x.DeviceCounts
+	}
+	return nil
+}
+
+func (x *MandateBlock) GetDeviceFingerprints() []byte {
+	if x != nil {
+		return x.DeviceFingerprints
+	}
+	return nil
+}
+
 // ViewMandate is a mandate without its patient.
 type ViewMandate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +303,7 @@ type ViewMandate struct {
 
 func (x *ViewMandate) Reset() {
 	*x = ViewMandate{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +315,7 @@ func (x *ViewMandate) String() string {
 func (*ViewMandate) ProtoMessage() {}
 
 func (x *ViewMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +328,7 @@ func (x *ViewMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewMandate.ProtoReflect.Descriptor instead.
 func (*ViewMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ViewMandate) GetStudyId() uint32 {
@@ -276,14 +395,18 @@ type FollowResponse struct {
 	// the next one continues.
 	Position *uint64 `protobuf:"varint,6,opt,name=position,proto3,oneof" json:"position,omitempty"`
 	// With snapshot_start: the number of mandates ever granted in each study, in the order of their IDs from 1.
-	GrantCounts   []uint32 `protobuf:"varint,7,rep,packed,name=grant_counts,json=grantCounts,proto3" json:"grant_counts,omitempty"`
+	GrantCounts []uint32 `protobuf:"varint,7,rep,packed,name=grant_counts,json=grantCounts,proto3" json:"grant_counts,omitempty"`
+	// Serialized MandateBlock values of a snapshot, in any order. A message with them has no granted, ended or position.
+	MandateBlocks [][]byte `protobuf:"bytes,190,rep,name=mandate_blocks,json=mandateBlocks,proto3" json:"mandate_blocks,omitempty"`
+	// Those that each of studies has had since the receiver's position, in order. They may repeat, or follow position.
+	TurnUpdates   []*TurnUpdate `protobuf:"bytes,180,rep,name=turn_updates,json=turnUpdates,proto3" json:"turn_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +418,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +431,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FollowResponse) GetSnapshotStart() bool {
@@ -360,6 +483,20 @@ func (x *FollowResponse) GetGrantCounts() []uint32 {
 	return nil
 }
 
+func (x *FollowResponse) GetMandateBlocks() [][]byte {
+	if x != nil {
+		return x.MandateBlocks
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetTurnUpdates() []*TurnUpdate {
+	if x != nil {
+		return x.TurnUpdates
+	}
+	return nil
+}
+
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for a caller that is not an aggregator.
@@ -374,7 +511,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +523,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +536,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatRequest) GetPresence() *AggregatorPresence {
@@ -437,14 +574,16 @@ type HeartbeatResponse struct {
 	Leader         string    `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members        []*Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	// Set if it is later than the caller's.
-	NodeTrust     *NodeTrust `protobuf:"bytes,60,opt,name=node_trust,json=nodeTrust,proto3" json:"node_trust,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeTrust *NodeTrust `protobuf:"bytes,60,opt,name=node_trust,json=nodeTrust,proto3" json:"node_trust,omitempty"`
+	// 0 from a release that knows no cluster version above 3.
+	ClusterVersion uint32 `protobuf:"varint,140,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +595,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +608,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetPosition() uint64 {
@@ -528,6 +667,13 @@ func (x *HeartbeatResponse) GetNodeTrust() *NodeTrust {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type CommitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Command       *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -537,7 +683,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +695,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +708,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetCommand() *Command {
@@ -584,7 +730,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +742,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +755,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResponse) GetRejection() *Rejection {
@@ -632,7 +778,7 @@ type HoldRequest struct {
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Round    uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	Manifest []byte                 `protobuf:"bytes,4,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// At most 1,000.
+	// At most 4,000, or 1,000 below cluster version 4.
 	TimeoutMs     uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -640,7 +786,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +798,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +811,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldRequest) GetStudyId() uint32 {
@@ -715,7 +861,7 @@ type HoldResponse struct {
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +873,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +886,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldResponse) GetRejection() *Rejection {
@@ -774,7 +920,7 @@ type StageModelRequest struct {
 
 func (x *StageModelRequest) Reset() {
 	*x = StageModelRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +932,7 @@ func (x *StageModelRequest) String() string {
 func (*StageModelRequest) ProtoMessage() {}
 
 func (x *StageModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +945,7 @@ func (x *StageModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModelRequest.ProtoReflect.Descriptor instead.
 func (*StageModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageModelRequest) GetStudyId() uint32 {
@@ -856,7 +1002,7 @@ type ModelDerivation struct {
 
 func (x *ModelDerivation) Reset() {
 	*x = ModelDerivation{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1014,7 @@ func (x *ModelDerivation) String() string {
 func (*ModelDerivation) ProtoMessage() {}
 
 func (x *ModelDerivation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1027,7 @@ func (x *ModelDerivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelDerivation.ProtoReflect.Descriptor instead.
 func (*ModelDerivation) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ModelDerivation) GetModelHash() []byte {
@@ -935,7 +1081,7 @@ type StageModelResponse struct {
 
 func (x *StageModelResponse) Reset() {
 	*x = StageModelResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1093,7 @@ func (x *StageModelResponse) String() string {
 func (*StageModelResponse) ProtoMessage() {}
 
 func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1106,7 @@ func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModelResponse.ProtoReflect.Descriptor instead.
 func (*StageModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageModelResponse) GetHolder() *ModelHolder {
@@ -979,9 +1125,20 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\x11WatchLoadResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12!\n" +
 	"\fcore_indexes\x18\x02 \x03(\x04R\vcoreIndexes\x12(\n" +
-	"\x10consent_delay_ms\x18\x03 \x01(\rR\x0econsentDelayMs\"6\n" +
+	"\x10consent_delay_ms\x18\x03 \x01(\rR\x0econsentDelayMs\"m\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"\x82\x02\n" +
+	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x125\n" +
+	"\x16accepts_mandate_blocks\x18\xbe\x01 \x01(\bR\x14acceptsMandateBlocks\"\x81\x03\n" +
+	"\fMandateBlock\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12*\n" +
+	"\x06scopes\x18\x02 \x03(\v2\x12.fedfence.v1.ScopeR\x06scopes\x12!\n" +
+	"\findex_deltas\x18\x03 \x03(\rR\vindexDeltas\x122\n" +
+	"\x15grant_position_deltas\x18\x04 \x03(\x12R\x13grantPositionDeltas\x12(\n" +
+	"\x10expiry_deltas_ms\x18\x05 \x03(\x12R\x0eexpiryDeltasMs\x12#\n" +
+	"\rscope_indexes\x18\x06 \x03(\rR\fscopeIndexes\x12.\n" +
+	"\x13first_index_offsets\x18\a \x03(\rR\x11firstIndexOffsets\x12#\n" +
+	"\rdevice_counts\x18\b \x03(\rR\fdeviceCounts\x12/\n" +
+	"\x13device_fingerprints\x18\t \x01(\fR\x12deviceFingerprints\"\x82\x02\n" +
 	"\vViewMandate\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
@@ -990,7 +1147,7 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\vscope_index\x18\x05 \x01(\rR\n" +
 	"scopeIndex\x12/\n" +
 	"\x13device_fingerprints\x18\x06 \x01(\fR\x12deviceFingerprints\x12,\n" +
-	"\x12first_index_offset\x18\a \x01(\rR\x10firstIndexOffset\"\xc5\x02\n" +
+	"\x12first_index_offset\x18\a \x01(\rR\x10firstIndexOffset\"\xaa\x03\n" +
 	"\x0eFollowResponse\x12%\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\bR\rsnapshotStart\x12,\n" +
 	"\astudies\x18\x02 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x12*\n" +
@@ -998,12 +1155,14 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\agranted\x18\x04 \x03(\v2\x18.fedfence.v1.ViewMandateR\agranted\x12-\n" +
 	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x1f\n" +
 	"\bposition\x18\x06 \x01(\x04H\x00R\bposition\x88\x01\x01\x12!\n" +
-	"\fgrant_counts\x18\a \x03(\rR\vgrantCountsB\v\n" +
+	"\fgrant_counts\x18\a \x03(\rR\vgrantCounts\x12&\n" +
+	"\x0emandate_blocks\x18\xbe\x01 \x03(\fR\rmandateBlocks\x12;\n" +
+	"\fturn_updates\x18\xb4\x01 \x03(\v2\x17.fedfence.v1.TurnUpdateR\vturnUpdatesB\v\n" +
 	"\t_position\"\xa6\x01\n" +
 	"\x10HeartbeatRequest\x12;\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1f.fedfence.v1.AggregatorPresenceR\bpresence\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\x04R\rknownPosition\x12.\n" +
-	"\x13node_trust_position\x18< \x01(\x04R\x11nodeTrustPosition\"\xdc\x02\n" +
+	"\x13node_trust_position\x18< \x01(\x04R\x11nodeTrustPosition\"\x86\x03\n" +
 	"\x11HeartbeatResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12'\n" +
@@ -1013,7 +1172,8 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12-\n" +
 	"\amembers\x18\a \x03(\v2\x13.fedfence.v1.MemberR\amembers\x125\n" +
 	"\n" +
-	"node_trust\x18< \x01(\v2\x16.fedfence.v1.NodeTrustR\tnodeTrust\"?\n" +
+	"node_trust\x18< \x01(\v2\x16.fedfence.v1.NodeTrustR\tnodeTrust\x12(\n" +
+	"\x0fcluster_version\x18\x8c\x01 \x01(\rR\x0eclusterVersion\"?\n" +
 	"\rCommitRequest\x12.\n" +
 	"\acommand\x18\x01 \x01(\v2\x14.fedfence.v1.CommandR\acommand\"b\n" +
 	"\x0eCommitResponse\x124\n" +
@@ -1070,66 +1230,70 @@ func file_fedfence_v1_round_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_round_service_proto_rawDescData
 }
 
-var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedfence_v1_round_service_proto_goTypes = []any{
 	(*WatchLoadRequest)(nil),   // 0: fedfence.v1.WatchLoadRequest
 	(*WatchLoadResponse)(nil),  // 1: fedfence.v1.WatchLoadResponse
 	(*FollowRequest)(nil),      // 2: fedfence.v1.FollowRequest
-	(*ViewMandate)(nil),        // 3: fedfence.v1.ViewMandate
-	(*FollowResponse)(nil),     // 4: fedfence.v1.FollowResponse
-	(*HeartbeatRequest)(nil),   // 5: fedfence.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),  // 6: fedfence.v1.HeartbeatResponse
-	(*CommitRequest)(nil),      // 7: fedfence.v1.CommitRequest
-	(*CommitResponse)(nil),     // 8: fedfence.v1.CommitResponse
-	(*HoldRequest)(nil),        // 9: fedfence.v1.HoldRequest
-	(*HoldResponse)(nil),       // 10: fedfence.v1.HoldResponse
-	(*StageModelRequest)(nil),  // 11: fedfence.v1.StageModelRequest
-	(*ModelDerivation)(nil),    // 12: fedfence.v1.ModelDerivation
-	(*StageModelResponse)(nil), // 13: fedfence.v1.StageModelResponse
-	(*Study)(nil),              // 14: fedfence.v1.Study
+	(*MandateBlock)(nil),       // 3: fedfence.v1.MandateBlock
+	(*ViewMandate)(nil),        // 4: fedfence.v1.ViewMandate
+	(*FollowResponse)(nil),     // 5: fedfence.v1.FollowResponse
+	(*HeartbeatRequest)(nil),   // 6: fedfence.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),  // 7: fedfence.v1.HeartbeatResponse
+	(*CommitRequest)(nil),      // 8: fedfence.v1.CommitRequest
+	(*CommitResponse)(nil),     // 9: fedfence.v1.CommitResponse
+	(*HoldRequest)(nil),        // 10: fedfence.v1.HoldRequest
+	(*HoldResponse)(nil),       // 11: fedfence.v1.HoldResponse
+	(*StageModelRequest)(nil),  // 12: fedfence.v1.StageModelRequest
+	(*ModelDerivation)(nil),    // 13: fedfence.v1.ModelDerivation
+	(*StageModelResponse)(nil), // 14: fedfence.v1.StageModelResponse
 	(*Scope)(nil),              // 15: fedfence.v1.Scope
-	(*MandateRef)(nil),         // 16: fedfence.v1.MandateRef
-	(*AggregatorPresence)(nil), // 17: fedfence.v1.AggregatorPresence
-	(*Member)(nil),             // 18: fedfence.v1.Member
-	(*NodeTrust)(nil),          // 19: fedfence.v1.NodeTrust
-	(*Command)(nil),            // 20: fedfence.v1.Command
-	(*Rejection)(nil),          // 21: fedfence.v1.Rejection
-	(*ModelHolder)(nil),        // 22: fedfence.v1.ModelHolder
-	(*Query)(nil),              // 23: fedfence.v1.Query
+	(*Study)(nil),              // 16: fedfence.v1.Study
+	(*MandateRef)(nil),         // 17: fedfence.v1.MandateRef
+	(*TurnUpdate)(nil),         // 18: fedfence.v1.TurnUpdate
+	(*AggregatorPresence)(nil), // 19: fedfence.v1.AggregatorPresence
+	(*Member)(nil),             // 20: fedfence.v1.Member
+	(*NodeTrust)(nil),          // 21: fedfence.v1.NodeTrust
+	(*Command)(nil),            // 22: fedfence.v1.Command
+	(*Rejection)(nil),          // 23: fedfence.v1.Rejection
+	(*ModelHolder)(nil),        // 24: fedfence.v1.ModelHolder
+	(*Query)(nil),              // 25: fedfence.v1.Query
 }
 var file_fedfence_v1_round_service_proto_depIdxs = []int32{
-	14, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
-	15, // 1: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
-	3,  // 2: fedfence.v1.FollowResponse.granted:type_name -> fedfence.v1.ViewMandate
-	16, // 3: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
-	17, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
-	17, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	18, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
-	19, // 7: fedfence.v1.HeartbeatResponse.node_trust:type_name -> fedfence.v1.NodeTrust
-	20, // 8: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
-	21, // 9: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
-	21, // 10: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
-	12, // 11: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
-	22, // 12: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
-	23, // 13: fedfence.v1.ModelDerivation.query:type_name -> fedfence.v1.Query
-	22, // 14: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	2,  // 15: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
-	5,  // 16: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
-	7,  // 17: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
-	9,  // 18: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
-	11, // 19: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
-	0,  // 20: fedfence.v1.RoundService.WatchLoad:input_type -> fedfence.v1.WatchLoadRequest
-	4,  // 21: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
-	6,  // 22: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
-	8,  // 23: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
-	10, // 24: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
-	13, // 25: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
-	1,  // 26: fedfence.v1.RoundService.WatchLoad:output_type -> fedfence.v1.WatchLoadResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 0: fedfence.v1.MandateBlock.scopes:type_name -> fedfence.v1.Scope
+	16, // 1: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
+	15, // 2: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
+	4,  // 3: fedfence.v1.FollowResponse.granted:type_name -> fedfence.v1.ViewMandate
+	17, // 4: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
+	18, // 5: fedfence.v1.FollowResponse.turn_updates:type_name -> fedfence.v1.TurnUpdate
+	19, // 6: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
+	19, // 7: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	20, // 8: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
+	21, // 9: fedfence.v1.HeartbeatResponse.node_trust:type_name -> fedfence.v1.NodeTrust
+	22, // 10: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
+	23, // 11: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
+	23, // 12: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
+	13, // 13: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
+	24, // 14: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
+	25, // 15: fedfence.v1.ModelDerivation.query:type_name -> fedfence.v1.Query
+	24, // 16: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	2,  // 17: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
+	6,  // 18: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
+	8,  // 19: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
+	10, // 20: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
+	12, // 21: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
+	0,  // 22: fedfence.v1.RoundService.WatchLoad:input_type -> fedfence.v1.WatchLoadRequest
+	5,  // 23: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
+	7,  // 24: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
+	9,  // 25: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
+	11, // 26: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
+	14, // 27: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
+	1,  // 28: fedfence.v1.RoundService.WatchLoad:output_type -> fedfence.v1.WatchLoadResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_round_service_proto_init() }
@@ -1141,14 +1305,14 @@ func file_fedfence_v1_round_service_proto_init() {
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_round_service_proto_msgTypes[4].OneofWrappers = []any{}
+	file_fedfence_v1_round_service_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_round_service_proto_rawDesc), len(file_fedfence_v1_round_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

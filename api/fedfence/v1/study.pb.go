@@ -705,8 +705,11 @@ type FedAdam struct {
 	Tau float64 `protobuf:"fixed64,4,opt,name=tau,proto3" json:"tau,omitempty"`
 	// If positive, a round's rate is learning_rate * max(1 - parent version / decay_versions, 0.1).
 	DecayVersions uint32 `protobuf:"varint,5,opt,name=decay_versions,json=decayVersions,proto3" json:"decay_versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replaces the second moment by v = beta2 * v + max(0, -mean * previous mean), and the step by
+	// learning_rate * mean / max(|mean|, sqrt(v) + tau). It needs a beta1 of 0, and cluster version 4.
+	DampsReversals bool `protobuf:"varint,150,opt,name=damps_reversals,json=dampsReversals,proto3" json:"damps_reversals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FedAdam) Reset() {
@@ -772,6 +775,13 @@ func (x *FedAdam) GetDecayVersions() uint32 {
 		return x.DecayVersions
 	}
 	return 0
+}
+
+func (x *FedAdam) GetDampsReversals() bool {
+	if x != nil {
+		return x.DampsReversals
+	}
+	return false
 }
 
 // Review is a reviewer's decision.
@@ -870,9 +880,11 @@ type ClusterInfo struct {
 	TimeMs         int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Aggregators write their noise seeds to files, so no study is really private.
-	Benchmark     bool `protobuf:"varint,3,opt,name=benchmark,proto3" json:"benchmark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Benchmark bool `protobuf:"varint,3,opt,name=benchmark,proto3" json:"benchmark,omitempty"`
+	// Grants are rejected until every registrar has repeated the changes that a restore lost.
+	AwaitsReconciliation bool `protobuf:"varint,120,opt,name=awaits_reconciliation,json=awaitsReconciliation,proto3" json:"awaits_reconciliation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -922,6 +934,13 @@ func (x *ClusterInfo) GetClusterVersion() uint32 {
 func (x *ClusterInfo) GetBenchmark() bool {
 	if x != nil {
 		return x.Benchmark
+	}
+	return false
+}
+
+func (x *ClusterInfo) GetAwaitsReconciliation() bool {
+	if x != nil {
+		return x.AwaitsReconciliation
 	}
 	return false
 }
@@ -988,8 +1007,20 @@ type Study struct {
 	// The study is private and has had eligibility criteria, and the caller is a researcher or has no
 	// reader's role. No response then has a count that depends on which patients are eligible.
 	CountsWithheld bool `protobuf:"varint,72,opt,name=counts_withheld,json=countsWithheld,proto3" json:"counts_withheld,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The secret from which coordinators derive the number of contributors that each round needs. From cluster
+	// version 4, the first round with estimates_count sets it. Only the aggregators' stream has it.
+	ThresholdSeed []byte `protobuf:"bytes,170,opt,name=threshold_seed,json=thresholdSeed,proto3" json:"threshold_seed,omitempty"`
+	// The latest that a version has published. From cluster version 4, the ledger
+	// sets an empty one when a round opens, which permits coordinators to publish it.
+	UsefulShare *UsefulShare `protobuf:"bytes,150,opt,name=useful_share,json=usefulShare,proto3" json:"useful_share,omitempty"`
+	// The cost of the rounds that restores may have lost. It is part of every patient's spent budget.
+	LostCharge uint64 `protobuf:"varint,120,opt,name=lost_charge,json=lostCharge,proto3" json:"lost_charge,omitempty"`
+	// The head after the last restore that skipped version numbers, or 0.
+	ResumeVersion uint64 `protobuf:"varint,121,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`
+	// The version numbers that restores have used. They do not count toward RoundConfig.version_limit.
+	SkippedVersionCount uint64 `protobuf:"varint,122,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -1232,6 +1263,41 @@ func (x *Study) GetCountsWithheld() bool {
 	return false
 }
 
+func (x *Study) GetThresholdSeed() []byte {
+	if x != nil {
+		return x.ThresholdSeed
+	}
+	return nil
+}
+
+func (x *Study) GetUsefulShare() *UsefulShare {
+	if x != nil {
+		return x.UsefulShare
+	}
+	return nil
+}
+
+func (x *Study) GetLostCharge() uint64 {
+	if x != nil {
+		return x.LostCharge
+	}
+	return 0
+}
+
+func (x *Study) GetResumeVersion() uint64 {
+	if x != nil {
+		return x.ResumeVersion
+	}
+	return 0
+}
+
+func (x *Study) GetSkippedVersionCount() uint64 {
+	if x != nil {
+		return x.SkippedVersionCount
+	}
+	return 0
+}
+
 // RoundCounts are the coordinator's counts of distinct mandates in one round.
 type RoundCounts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1313,14 @@ type RoundCounts struct {
 	// The part of selected minus accepted whose upload was refused. The rest sent none in time.
 	Refused []*RefusalCount `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
 	// The part of excluded whose statistics would have dominated the version.
-	Outliers      uint32 `protobuf:"varint,7,opt,name=outliers,proto3" json:"outliers,omitempty"`
+	Outliers uint32 `protobuf:"varint,7,opt,name=outliers,proto3" json:"outliers,omitempty"`
+	// The fields below need cluster version 4.
+	// The part of accepted minus excluded that no aggregator supplied, because its aggregator and any mirror failed.
+	Lost uint32 `protobuf:"varint,140,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The part of accepted that was acknowledged without a mirror, because no other aggregator could take it.
+	AcceptedAlone uint32 `protobuf:"varint,141,opt,name=accepted_alone,json=acceptedAlone,proto3" json:"accepted_alone,omitempty"`
+	// The aggregators that ran during the round, and whose counts nobody supplied. The other counts may lack their devices.
+	LostShares    []string `protobuf:"bytes,142,rep,name=lost_shares,json=lostShares,proto3" json:"lost_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1404,27 @@ func (x *RoundCounts) GetOutliers() uint32 {
 	return 0
 }
 
+func (x *RoundCounts) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *RoundCounts) GetAcceptedAlone() uint32 {
+	if x != nil {
+		return x.AcceptedAlone
+	}
+	return 0
+}
+
+func (x *RoundCounts) GetLostShares() []string {
+	if x != nil {
+		return x.LostShares
+	}
+	return nil
+}
+
 type RefusalCount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A refusal code of the device API.
@@ -1412,8 +1506,11 @@ type Round struct {
 	EstimatesCount bool `protobuf:"varint,70,opt,name=estimates_count,json=estimatesCount,proto3" json:"estimates_count,omitempty"`
 	// That of the round's version.
 	ContributorEstimate *CountEstimate `protobuf:"bytes,71,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of the round's commands. Only the aggregators' stream has them.
+	Plan          *RoundPlan     `protobuf:"bytes,180,opt,name=plan,proto3" json:"plan,omitempty"`
+	Arrivals      *RoundArrivals `protobuf:"bytes,181,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
@@ -1565,6 +1662,352 @@ func (x *Round) GetContributorEstimate() *CountEstimate {
 	return nil
 }
 
+func (x *Round) GetPlan() *RoundPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *Round) GetArrivals() *RoundArrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// RoundPlan holds the coordinator's scheduling decisions for one round. It needs cluster version 4.
+// A patient's score is a count of turns plus a fixed fraction. The int64 amounts of turns have 30 fractional bits.
+type RoundPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time at which the round should have opened. Appointments count from it.
+	DueTimeMs int64 `protobuf:"varint,1,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	// The number of patients for whom the aggregators have capacity, at most RoundConfig.cohort_size.
+	CohortSize   uint32 `protobuf:"varint,2,opt,name=cohort_size,json=cohortSize,proto3" json:"cohort_size,omitempty"`
+	CoveredCount uint32 `protobuf:"varint,3,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
+	// The mean score of the active patients, and its expected increase per round.
+	Level int64 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
+	Rate  int64 `protobuf:"varint,5,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The fraction of the patients who get an appointment in a round.
+	InvitationRate int64 `protobuf:"varint,6,opt,name=invitation_rate,json=invitationRate,proto3" json:"invitation_rate,omitempty"`
+	// Replaces every lower turn count.
+	MinTurnCount uint32 `protobuf:"varint,7,opt,name=min_turn_count,json=minTurnCount,proto3" json:"min_turn_count,omitempty"`
+	// No round has measured the attendance.
+	IsFirst bool `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// covered_count has just dropped.
+	IsShrinking bool `protobuf:"varint,9,opt,name=is_shrinking,json=isShrinking,proto3" json:"is_shrinking,omitempty"`
+	// The next round invites every device that checks in. With is_shrinking alone it invites a third of them.
+	NeedsFullRecall bool `protobuf:"varint,260,opt,name=needs_full_recall,json=needsFullRecall,proto3" json:"needs_full_recall,omitempty"`
+	// Any patient may be selected after the window of appointments.
+	HasShortage bool `protobuf:"varint,10,opt,name=has_shortage,json=hasShortage,proto3" json:"has_shortage,omitempty"`
+	// Devices with execution windows take part.
+	HasLongWindow bool `protobuf:"varint,11,opt,name=has_long_window,json=hasLongWindow,proto3" json:"has_long_window,omitempty"`
+	// The time for this round's publication, unless a tenth of its duration is less. 0 means the longest.
+	AllowanceMs   uint32 `protobuf:"varint,280,opt,name=allowance_ms,json=allowanceMs,proto3" json:"allowance_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundPlan) Reset() {
+	*x = RoundPlan{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundPlan) ProtoMessage() {}
+
+func (x *RoundPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundPlan.ProtoReflect.Descriptor instead.
+func (*RoundPlan) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RoundPlan) GetDueTimeMs() int64 {
+	if x != nil {
+		return x.DueTimeMs
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetCohortSize() uint32 {
+	if x != nil {
+		return x.CohortSize
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetCoveredCount() uint32 {
+	if x != nil {
+		return x.CoveredCount
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetLevel() int64 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetInvitationRate() int64 {
+	if x != nil {
+		return x.InvitationRate
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetMinTurnCount() uint32 {
+	if x != nil {
+		return x.MinTurnCount
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *RoundPlan) GetIsShrinking() bool {
+	if x != nil {
+		return x.IsShrinking
+	}
+	return false
+}
+
+func (x *RoundPlan) GetNeedsFullRecall() bool {
+	if x != nil {
+		return x.NeedsFullRecall
+	}
+	return false
+}
+
+func (x *RoundPlan) GetHasShortage() bool {
+	if x != nil {
+		return x.HasShortage
+	}
+	return false
+}
+
+func (x *RoundPlan) GetHasLongWindow() bool {
+	if x != nil {
+		return x.HasLongWindow
+	}
+	return false
+}
+
+func (x *RoundPlan) GetAllowanceMs() uint32 {
+	if x != nil {
+		return x.AllowanceMs
+	}
+	return 0
+}
+
+// RoundArrivals holds the counts from which the next RoundPlan follows. It needs cluster version 4.
+type RoundArrivals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SelectedCount uint32                 `protobuf:"varint,1,opt,name=selected_count,json=selectedCount,proto3" json:"selected_count,omitempty"`
+	// The selected patients whose devices have execution windows, and those who were more than one turn above the level.
+	WindowedCount    uint32 `protobuf:"varint,2,opt,name=windowed_count,json=windowedCount,proto3" json:"windowed_count,omitempty"`
+	VacancyTurnCount uint32 `protobuf:"varint,3,opt,name=vacancy_turn_count,json=vacancyTurnCount,proto3" json:"vacancy_turn_count,omitempty"`
+	// The patients at most one turn above the level who found the round full.
+	SurplusCount  uint32 `protobuf:"varint,4,opt,name=surplus_count,json=surplusCount,proto3" json:"surplus_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundArrivals) Reset() {
+	*x = RoundArrivals{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundArrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundArrivals) ProtoMessage() {}
+
+func (x *RoundArrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundArrivals.ProtoReflect.Descriptor instead.
+func (*RoundArrivals) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RoundArrivals) GetSelectedCount() uint32 {
+	if x != nil {
+		return x.SelectedCount
+	}
+	return 0
+}
+
+func (x *RoundArrivals) GetWindowedCount() uint32 {
+	if x != nil {
+		return x.WindowedCount
+	}
+	return 0
+}
+
+func (x *RoundArrivals) GetVacancyTurnCount() uint32 {
+	if x != nil {
+		return x.VacancyTurnCount
+	}
+	return 0
+}
+
+func (x *RoundArrivals) GetSurplusCount() uint32 {
+	if x != nil {
+		return x.SurplusCount
+	}
+	return 0
+}
+
+// TurnUpdate is one round's change of the patients' turn counts. It needs cluster version 4. A patient's index is that of the first
+// mandate in the study. Each update also restates a 32nd of the counts, so the latest 32 updates determine all of them.
+// A reader applies the fields in their order.
+type TurnUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	// From 1 in each study, without gaps.
+	SequenceNumber uint64 `protobuf:"varint,2,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	Round          uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// Replaces every lower count.
+	MinTurnCount uint32 `protobuf:"varint,4,opt,name=min_turn_count,json=minTurnCount,proto3" json:"min_turn_count,omitempty"`
+	// The indexes below index_count that no earlier update had start with initial_turn_count.
+	IndexCount       uint32 `protobuf:"varint,5,opt,name=index_count,json=indexCount,proto3" json:"index_count,omitempty"`
+	InitialTurnCount uint32 `protobuf:"varint,6,opt,name=initial_turn_count,json=initialTurnCount,proto3" json:"initial_turn_count,omitempty"`
+	// One byte for each index below index_count that equals sequence_number modulo 32: its count minus min_turn_count.
+	RestatedCounts []byte `protobuf:"bytes,7,opt,name=restated_counts,json=restatedCounts,proto3" json:"restated_counts,omitempty"`
+	// Bitmap of the patients whom the round selected. Each gains one turn, up to 255 above min_turn_count.
+	Selected      []byte `protobuf:"bytes,8,opt,name=selected,proto3" json:"selected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnUpdate) Reset() {
+	*x = TurnUpdate{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnUpdate) ProtoMessage() {}
+
+func (x *TurnUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnUpdate.ProtoReflect.Descriptor instead.
+func (*TurnUpdate) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TurnUpdate) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetMinTurnCount() uint32 {
+	if x != nil {
+		return x.MinTurnCount
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetIndexCount() uint32 {
+	if x != nil {
+		return x.IndexCount
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetInitialTurnCount() uint32 {
+	if x != nil {
+		return x.InitialTurnCount
+	}
+	return 0
+}
+
+func (x *TurnUpdate) GetRestatedCounts() []byte {
+	if x != nil {
+		return x.RestatedCounts
+	}
+	return nil
+}
+
+func (x *TurnUpdate) GetSelected() []byte {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
 // CountEstimate is a number of contributors with noise that hides whether any one patient is among them.
 type CountEstimate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +2020,7 @@ type CountEstimate struct {
 
 func (x *CountEstimate) Reset() {
 	*x = CountEstimate{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +2032,7 @@ func (x *CountEstimate) String() string {
 func (*CountEstimate) ProtoMessage() {}
 
 func (x *CountEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +2045,7 @@ func (x *CountEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountEstimate.ProtoReflect.Descriptor instead.
 func (*CountEstimate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CountEstimate) GetValue() uint32 {
@@ -1640,7 +2083,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +2095,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +2108,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Query) GetKind() string {
@@ -1709,14 +2152,16 @@ type ClippedShare struct {
 	// From 0 to 1.
 	Value float64 `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
 	// Half the width of the 95% interval. 0 without privacy.
-	Margin        float64 `protobuf:"fixed64,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	Margin float64 `protobuf:"fixed64,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	// Set only in a private study.
+	UsefulShare   *UsefulShare `protobuf:"bytes,150,opt,name=useful_share,json=usefulShare,proto3" json:"useful_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClippedShare) Reset() {
 	*x = ClippedShare{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2173,7 @@ func (x *ClippedShare) String() string {
 func (*ClippedShare) ProtoMessage() {}
 
 func (x *ClippedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2186,7 @@ func (x *ClippedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClippedShare.ProtoReflect.Descriptor instead.
 func (*ClippedShare) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClippedShare) GetValue() float64 {
@@ -1754,6 +2199,95 @@ func (x *ClippedShare) GetValue() float64 {
 func (x *ClippedShare) GetMargin() float64 {
 	if x != nil {
 		return x.Margin
+	}
+	return 0
+}
+
+func (x *ClippedShare) GetUsefulShare() *UsefulShare {
+	if x != nil {
+		return x.UsefulShare
+	}
+	return nil
+}
+
+// UsefulShare estimates the part of a private version's updates that are not zeros.
+type UsefulShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to 1.
+	Value float64 `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Half the width of the 95% interval.
+	Margin float64 `protobuf:"fixed64,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	// The cumulative log-likelihood ratio for a share below the threshold, since the last pause.
+	Evidence float64 `protobuf:"fixed64,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// This version pauses the study if that is active.
+	PausesStudy bool `protobuf:"varint,4,opt,name=pauses_study,json=pausesStudy,proto3" json:"pauses_study,omitempty"`
+	// The number of versions so far with pauses_study.
+	PauseCount    uint32 `protobuf:"varint,5,opt,name=pause_count,json=pauseCount,proto3" json:"pause_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsefulShare) Reset() {
+	*x = UsefulShare{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsefulShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsefulShare) ProtoMessage() {}
+
+func (x *UsefulShare) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsefulShare.ProtoReflect.Descriptor instead.
+func (*UsefulShare) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UsefulShare) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *UsefulShare) GetMargin() float64 {
+	if x != nil {
+		return x.Margin
+	}
+	return 0
+}
+
+func (x *UsefulShare) GetEvidence() float64 {
+	if x != nil {
+		return x.Evidence
+	}
+	return 0
+}
+
+func (x *UsefulShare) GetPausesStudy() bool {
+	if x != nil {
+		return x.PausesStudy
+	}
+	return false
+}
+
+func (x *UsefulShare) GetPauseCount() uint32 {
+	if x != nil {
+		return x.PauseCount
 	}
 	return 0
 }
@@ -1789,13 +2323,15 @@ type Version struct {
 	ContributorEstimate *CountEstimate `protobuf:"bytes,70,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
 	// The Merkle leaf hash of the Publish record, whose secret request_id is the salt. Lists omit it.
 	ManifestCommitment []byte `protobuf:"bytes,71,opt,name=manifest_commitment,json=manifestCommitment,proto3" json:"manifest_commitment,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A restore skipped this number, because a lost version may have had it. It has no model.
+	Skipped       bool `protobuf:"varint,120,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +2343,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +2356,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -1949,6 +2485,13 @@ func (x *Version) GetManifestCommitment() []byte {
 	return nil
 }
 
+func (x *Version) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
+}
+
 var File_fedfence_v1_study_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_proto_rawDesc = "" +
@@ -1993,13 +2536,14 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x10max_weight_share\x18  \x01(\x01R\x0emaxWeightShare\x120\n" +
 	"\x14device_learning_rate\x18( \x01(\x01R\x12deviceLearningRate\x12/\n" +
 	"\x13compensation_budget\x18) \x01(\x04R\x12compensationBudget\x12.\n" +
-	"\x13reserves_query_cost\x18< \x01(\bR\x11reservesQueryCost\"\x93\x01\n" +
+	"\x13reserves_query_cost\x18< \x01(\bR\x11reservesQueryCost\"\xbd\x01\n" +
 	"\aFedAdam\x12#\n" +
 	"\rlearning_rate\x18\x01 \x01(\x01R\flearningRate\x12\x14\n" +
 	"\x05beta1\x18\x02 \x01(\x01R\x05beta1\x12\x14\n" +
 	"\x05beta2\x18\x03 \x01(\x01R\x05beta2\x12\x10\n" +
 	"\x03tau\x18\x04 \x01(\x01R\x03tau\x12%\n" +
-	"\x0edecay_versions\x18\x05 \x01(\rR\rdecayVersions\"\xe5\x01\n" +
+	"\x0edecay_versions\x18\x05 \x01(\rR\rdecayVersions\x12(\n" +
+	"\x0fdamps_reversals\x18\x96\x01 \x01(\bR\x0edampsReversals\"\xe5\x01\n" +
 	"\x06Review\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x127\n" +
 	"\bdecision\x18\x02 \x01(\x0e2\x1b.fedfence.v1.ReviewDecisionR\bdecision\x12\x1d\n" +
@@ -2007,11 +2551,12 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"terms_hash\x18\x03 \x01(\fR\ttermsHash\x12\x1c\n" +
 	"\teditorial\x18\x04 \x01(\bR\teditorial\x12\x18\n" +
 	"\acomment\x18\x05 \x01(\tR\acomment\x120\n" +
-	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"m\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"\xa2\x01\n" +
 	"\vClusterInfo\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xf7\v\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\x123\n" +
+	"\x15awaits_reconciliation\x18x \x01(\bR\x14awaitsReconciliation\"\xd9\r\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2046,13 +2591,19 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x15compensation_reserved\x18F \x03(\v2,.fedfence.v1.Study.CompensationReservedEntryR\x14compensationReserved\x122\n" +
 	"\x15privacy_budgets_spent\x18G \x01(\bR\x13privacyBudgetsSpent\x12!\n" +
 	"\fhead_trained\x18K \x01(\bR\vheadTrained\x12'\n" +
-	"\x0fcounts_withheld\x18H \x01(\bR\x0ecountsWithheld\x1aC\n" +
+	"\x0fcounts_withheld\x18H \x01(\bR\x0ecountsWithheld\x12&\n" +
+	"\x0ethreshold_seed\x18\xaa\x01 \x01(\fR\rthresholdSeed\x12<\n" +
+	"\fuseful_share\x18\x96\x01 \x01(\v2\x18.fedfence.v1.UsefulShareR\vusefulShare\x12\x1f\n" +
+	"\vlost_charge\x18x \x01(\x04R\n" +
+	"lostCharge\x12%\n" +
+	"\x0eresume_version\x18y \x01(\x04R\rresumeVersion\x122\n" +
+	"\x15skipped_version_count\x18z \x01(\x04R\x13skippedVersionCount\x1aC\n" +
 	"\x15CompensationPaidEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
 	"\x19CompensationReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x02\n" +
 	"\vRoundCounts\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\rR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x1a\n" +
@@ -2060,10 +2611,14 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x10publish_attempts\x18\x04 \x01(\rR\x0fpublishAttempts\x12\x18\n" +
 	"\aexpired\x18\x05 \x01(\rR\aexpired\x123\n" +
 	"\arefused\x18\x06 \x03(\v2\x19.fedfence.v1.RefusalCountR\arefused\x12\x1a\n" +
-	"\boutliers\x18\a \x01(\rR\boutliers\"8\n" +
+	"\boutliers\x18\a \x01(\rR\boutliers\x12\x13\n" +
+	"\x04lost\x18\x8c\x01 \x01(\rR\x04lost\x12&\n" +
+	"\x0eaccepted_alone\x18\x8d\x01 \x01(\rR\racceptedAlone\x12 \n" +
+	"\vlost_shares\x18\x8e\x01 \x03(\tR\n" +
+	"lostShares\"8\n" +
 	"\fRefusalCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xcb\x05\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xb1\x06\n" +
 	"\x05Round\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -2083,7 +2638,41 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12>\n" +
 	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\x12'\n" +
 	"\x0festimates_count\x18F \x01(\bR\x0eestimatesCount\x12M\n" +
-	"\x14contributor_estimate\x18G \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"=\n" +
+	"\x14contributor_estimate\x18G \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x12+\n" +
+	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\x127\n" +
+	"\barrivals\x18\xb5\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\"\xc4\x03\n" +
+	"\tRoundPlan\x12\x1e\n" +
+	"\vdue_time_ms\x18\x01 \x01(\x03R\tdueTimeMs\x12\x1f\n" +
+	"\vcohort_size\x18\x02 \x01(\rR\n" +
+	"cohortSize\x12#\n" +
+	"\rcovered_count\x18\x03 \x01(\rR\fcoveredCount\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\x03R\x05level\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x03R\x04rate\x12'\n" +
+	"\x0finvitation_rate\x18\x06 \x01(\x03R\x0einvitationRate\x12$\n" +
+	"\x0emin_turn_count\x18\a \x01(\rR\fminTurnCount\x12\x19\n" +
+	"\bis_first\x18\b \x01(\bR\aisFirst\x12!\n" +
+	"\fis_shrinking\x18\t \x01(\bR\visShrinking\x12+\n" +
+	"\x11needs_full_recall\x18\x84\x02 \x01(\bR\x0fneedsFullRecall\x12!\n" +
+	"\fhas_shortage\x18\n" +
+	" \x01(\bR\vhasShortage\x12&\n" +
+	"\x0fhas_long_window\x18\v \x01(\bR\rhasLongWindow\x12\"\n" +
+	"\fallowance_ms\x18\x98\x02 \x01(\rR\vallowanceMs\"\xb0\x01\n" +
+	"\rRoundArrivals\x12%\n" +
+	"\x0eselected_count\x18\x01 \x01(\rR\rselectedCount\x12%\n" +
+	"\x0ewindowed_count\x18\x02 \x01(\rR\rwindowedCount\x12,\n" +
+	"\x12vacancy_turn_count\x18\x03 \x01(\rR\x10vacancyTurnCount\x12#\n" +
+	"\rsurplus_count\x18\x04 \x01(\rR\fsurplusCount\"\xa0\x02\n" +
+	"\n" +
+	"TurnUpdate\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12'\n" +
+	"\x0fsequence_number\x18\x02 \x01(\x04R\x0esequenceNumber\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12$\n" +
+	"\x0emin_turn_count\x18\x04 \x01(\rR\fminTurnCount\x12\x1f\n" +
+	"\vindex_count\x18\x05 \x01(\rR\n" +
+	"indexCount\x12,\n" +
+	"\x12initial_turn_count\x18\x06 \x01(\rR\x10initialTurnCount\x12'\n" +
+	"\x0frestated_counts\x18\a \x01(\fR\x0erestatedCounts\x12\x1a\n" +
+	"\bselected\x18\b \x01(\fR\bselected\"=\n" +
 	"\rCountEstimate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\rR\x05value\x12\x16\n" +
 	"\x06margin\x18\x02 \x01(\rR\x06margin\"\x98\x01\n" +
@@ -2097,10 +2686,18 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\n" +
 	"persistent\x18\x04 \x01(\bR\n" +
 	"persistent\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\x04R\bposition\"<\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\"z\n" +
 	"\fClippedShare\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x16\n" +
-	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xcc\x05\n" +
+	"\x06margin\x18\x02 \x01(\x01R\x06margin\x12<\n" +
+	"\fuseful_share\x18\x96\x01 \x01(\v2\x18.fedfence.v1.UsefulShareR\vusefulShare\"\x9b\x01\n" +
+	"\vUsefulShare\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x16\n" +
+	"\x06margin\x18\x02 \x01(\x01R\x06margin\x12\x1a\n" +
+	"\bevidence\x18\x03 \x01(\x01R\bevidence\x12!\n" +
+	"\fpauses_study\x18\x04 \x01(\bR\vpausesStudy\x12\x1f\n" +
+	"\vpause_count\x18\x05 \x01(\rR\n" +
+	"pauseCount\"\xe6\x05\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2122,7 +2719,8 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\n" +
 	"query_kind\x182 \x01(\tR\tqueryKind\x12M\n" +
 	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x12/\n" +
-	"\x13manifest_commitment\x18G \x01(\fR\x12manifestCommitmentB\x11\n" +
+	"\x13manifest_commitment\x18G \x01(\fR\x12manifestCommitment\x12\x18\n" +
+	"\askipped\x18x \x01(\bR\askippedB\x11\n" +
 	"\x0f_source_version*q\n" +
 	"\n" +
 	"StudyState\x12\x1b\n" +
@@ -2164,7 +2762,7 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedfence_v1_study_proto_goTypes = []any{
 	(StudyState)(0),       // 0: fedfence.v1.StudyState
 	(ReviewState)(0),      // 1: fedfence.v1.ReviewState
@@ -2181,12 +2779,16 @@ var file_fedfence_v1_study_proto_goTypes = []any{
 	(*RoundCounts)(nil),   // 12: fedfence.v1.RoundCounts
 	(*RefusalCount)(nil),  // 13: fedfence.v1.RefusalCount
 	(*Round)(nil),         // 14: fedfence.v1.Round
-	(*CountEstimate)(nil), // 15: fedfence.v1.CountEstimate
-	(*Query)(nil),         // 16: fedfence.v1.Query
-	(*ClippedShare)(nil),  // 17: fedfence.v1.ClippedShare
-	(*Version)(nil),       // 18: fedfence.v1.Version
-	nil,                   // 19: fedfence.v1.Study.CompensationPaidEntry
-	nil,                   // 20: fedfence.v1.Study.CompensationReservedEntry
+	(*RoundPlan)(nil),     // 15: fedfence.v1.RoundPlan
+	(*RoundArrivals)(nil), // 16: fedfence.v1.RoundArrivals
+	(*TurnUpdate)(nil),    // 17: fedfence.v1.TurnUpdate
+	(*CountEstimate)(nil), // 18: fedfence.v1.CountEstimate
+	(*Query)(nil),         // 19: fedfence.v1.Query
+	(*ClippedShare)(nil),  // 20: fedfence.v1.ClippedShare
+	(*UsefulShare)(nil),   // 21: fedfence.v1.UsefulShare
+	(*Version)(nil),       // 22: fedfence.v1.Version
+	nil,                   // 23: fedfence.v1.Study.CompensationPaidEntry
+	nil,                   // 24: fedfence.v1.Study.CompensationReservedEntry
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
 	4,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
@@ -2201,26 +2803,30 @@ var file_fedfence_v1_study_proto_depIdxs = []int32{
 	1,  // 9: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
 	6,  // 10: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
 	9,  // 11: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
-	16, // 12: fedfence.v1.Study.pending_query:type_name -> fedfence.v1.Query
-	16, // 13: fedfence.v1.Study.initial_query:type_name -> fedfence.v1.Query
+	19, // 12: fedfence.v1.Study.pending_query:type_name -> fedfence.v1.Query
+	19, // 13: fedfence.v1.Study.initial_query:type_name -> fedfence.v1.Query
 	7,  // 14: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
 	7,  // 15: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
-	19, // 16: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
-	20, // 17: fedfence.v1.Study.compensation_reserved:type_name -> fedfence.v1.Study.CompensationReservedEntry
-	13, // 18: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
-	3,  // 19: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	6,  // 20: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	12, // 21: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	16, // 22: fedfence.v1.Round.query:type_name -> fedfence.v1.Query
-	17, // 23: fedfence.v1.Round.clipped_share:type_name -> fedfence.v1.ClippedShare
-	15, // 24: fedfence.v1.Round.contributor_estimate:type_name -> fedfence.v1.CountEstimate
-	7,  // 25: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
-	15, // 26: fedfence.v1.Version.contributor_estimate:type_name -> fedfence.v1.CountEstimate
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 16: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
+	24, // 17: fedfence.v1.Study.compensation_reserved:type_name -> fedfence.v1.Study.CompensationReservedEntry
+	21, // 18: fedfence.v1.Study.useful_share:type_name -> fedfence.v1.UsefulShare
+	13, // 19: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	3,  // 20: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	6,  // 21: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	12, // 22: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	19, // 23: fedfence.v1.Round.query:type_name -> fedfence.v1.Query
+	20, // 24: fedfence.v1.Round.clipped_share:type_name -> fedfence.v1.ClippedShare
+	18, // 25: fedfence.v1.Round.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	15, // 26: fedfence.v1.Round.plan:type_name -> fedfence.v1.RoundPlan
+	16, // 27: fedfence.v1.Round.arrivals:type_name -> fedfence.v1.RoundArrivals
+	21, // 28: fedfence.v1.ClippedShare.useful_share:type_name -> fedfence.v1.UsefulShare
+	7,  // 29: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
+	18, // 30: fedfence.v1.Version.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -2228,14 +2834,14 @@ func file_fedfence_v1_study_proto_init() {
 	if File_fedfence_v1_study_proto != nil {
 		return
 	}
-	file_fedfence_v1_study_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fedfence_v1_study_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,8 @@ type CreateStudyRequest struct {
 	// A safetensors file of finite F32 tensors. It becomes version 0.
 	InitialModel []byte `protobuf:"bytes,7,opt,name=initial_model,json=initialModel,proto3" json:"initial_model,omitempty"`
 	// A persistent query that must be published before training begins, such as statistics that standardize the inputs.
-	InitialQuery  *Query `protobuf:"bytes,60,opt,name=initial_query,json=initialQuery,proto3" json:"initial_query,omitempty"`
+	InitialQuery  *Query    `protobuf:"bytes,60,opt,name=initial_query,json=initialQuery,proto3" json:"initial_query,omitempty"`
+	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (x *CreateStudyRequest) GetInitialQuery() *Query {
 	return nil
 }
 
+func (x *CreateStudyRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type CreateStudyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -181,6 +189,7 @@ type AmendTermsRequest struct {
 	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Replaces the whole configuration. Unset keeps it.
 	Config        *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
+	Validity      *Validity    `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +255,13 @@ func (x *AmendTermsRequest) GetDryRun() bool {
 func (x *AmendTermsRequest) GetConfig() *RoundConfig {
 	if x != nil {
 		return x.Config
+	}
+	return nil
+}
+
+func (x *AmendTermsRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
 	}
 	return nil
 }
@@ -326,6 +342,7 @@ type RequestQueryRequest struct {
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	StudyId       uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Query         *Query                 `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Validity      *Validity              `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +398,13 @@ func (x *RequestQueryRequest) GetQuery() *Query {
 	return nil
 }
 
+func (x *RequestQueryRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type RequestQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Query.position in the round that answers the query.
@@ -430,6 +454,7 @@ type ReviewStudyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Review        *Review                `protobuf:"bytes,2,opt,name=review,proto3" json:"review,omitempty"`
+	Validity      *Validity              `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +499,13 @@ func (x *ReviewStudyRequest) GetRequestId() []byte {
 func (x *ReviewStudyRequest) GetReview() *Review {
 	if x != nil {
 		return x.Review
+	}
+	return nil
+}
+
+func (x *ReviewStudyRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
 	}
 	return nil
 }
@@ -723,7 +755,8 @@ type SetStudyStateRequest struct {
 	StudyId   uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	State     StudyState             `protobuf:"varint,3,opt,name=state,proto3,enum=fedfence.v1.StudyState" json:"state,omitempty"`
 	// No round opens before this time.
-	StartTimeMs   int64 `protobuf:"varint,4,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	StartTimeMs   int64     `protobuf:"varint,4,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +819,13 @@ func (x *SetStudyStateRequest) GetStartTimeMs() int64 {
 	return 0
 }
 
+func (x *SetStudyStateRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type SetStudyStateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
@@ -835,7 +875,8 @@ type RollBackStudyRequest struct {
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	StudyId   uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// Below the head.
-	SourceVersion uint64 `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	SourceVersion uint64    `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +932,13 @@ func (x *RollBackStudyRequest) GetSourceVersion() uint64 {
 	return 0
 }
 
+func (x *RollBackStudyRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 type RollBackStudyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new version.
@@ -942,6 +990,7 @@ type ExcludeMandatesRequest struct {
 	StudyId       uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Indexes       []uint32               `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Validity      *Validity              `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1051,13 @@ func (x *ExcludeMandatesRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ExcludeMandatesRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
 }
 
 type ExcludeMandatesResponse struct {
@@ -1845,7 +1901,7 @@ var File_fedfence_v1_study_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedfence/v1/study_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"\xaf\x02\n" +
+	"\x1ffedfence/v1/study_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xe2\x02\n" +
 	"\x12CreateStudyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1855,32 +1911,36 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12#\n" +
 	"\rinitial_model\x18\a \x01(\fR\finitialModel\x127\n" +
-	"\rinitial_query\x18< \x01(\v2\x12.fedfence.v1.QueryR\finitialQuery\"?\n" +
+	"\rinitial_query\x18< \x01(\v2\x12.fedfence.v1.QueryR\finitialQuery\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"?\n" +
 	"\x13CreateStudyResponse\x12(\n" +
-	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\xc2\x01\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\xf5\x01\n" +
 	"\x11AmendTermsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12(\n" +
 	"\x05terms\x18\x03 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x120\n" +
-	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"\xca\x01\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"\xca\x01\n" +
 	"\x12AmendTermsResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12%\n" +
 	"\x0ecovering_count\x18\x02 \x01(\rR\rcoveringCount\x12'\n" +
 	"\x0funcovered_count\x18\x03 \x01(\rR\x0euncoveredCount\x12:\n" +
-	"\x19editorial_uncovered_count\x18\x04 \x01(\rR\x17editorialUncoveredCount\"y\n" +
+	"\x19editorial_uncovered_count\x18\x04 \x01(\rR\x17editorialUncoveredCount\"\xac\x01\n" +
 	"\x13RequestQueryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12(\n" +
-	"\x05query\x18\x03 \x01(\v2\x12.fedfence.v1.QueryR\x05query\"2\n" +
+	"\x05query\x18\x03 \x01(\v2\x12.fedfence.v1.QueryR\x05query\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"2\n" +
 	"\x14RequestQueryResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"`\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x93\x01\n" +
 	"\x12ReviewStudyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12+\n" +
-	"\x06review\x18\x02 \x01(\v2\x13.fedfence.v1.ReviewR\x06review\"?\n" +
+	"\x06review\x18\x02 \x01(\v2\x13.fedfence.v1.ReviewR\x06review\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"?\n" +
 	"\x13ReviewStudyResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"R\n" +
 	"\x10ListTermsRequest\x12\x19\n" +
@@ -1893,28 +1953,31 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x16GetClusterInfoResponse\x122\n" +
 	"\acluster\x18\x01 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x121\n" +
 	"\x12complete_before_ms\x18\x02 \x01(\x03H\x00R\x10completeBeforeMs\x88\x01\x01B\x15\n" +
-	"\x13_complete_before_ms\"\xa3\x01\n" +
+	"\x13_complete_before_ms\"\xd6\x01\n" +
 	"\x14SetStudyStateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12-\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x17.fedfence.v1.StudyStateR\x05state\x12\"\n" +
-	"\rstart_time_ms\x18\x04 \x01(\x03R\vstartTimeMs\"A\n" +
+	"\rstart_time_ms\x18\x04 \x01(\x03R\vstartTimeMs\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"A\n" +
 	"\x15SetStudyStateResponse\x12(\n" +
-	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"w\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\xaa\x01\n" +
 	"\x14RollBackStudyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12%\n" +
-	"\x0esource_version\x18\x03 \x01(\x04R\rsourceVersion\"G\n" +
+	"\x0esource_version\x18\x03 \x01(\x04R\rsourceVersion\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"G\n" +
 	"\x15RollBackStudyResponse\x12.\n" +
-	"\aversion\x18\x01 \x01(\v2\x14.fedfence.v1.VersionR\aversion\"\x84\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x14.fedfence.v1.VersionR\aversion\"\xb7\x01\n" +
 	"\x16ExcludeMandatesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"5\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"5\n" +
 	"\x17ExcludeMandatesResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa2\x01\n" +
 	"\x12ListStudiesRequest\x12\x19\n" +
@@ -2040,74 +2103,82 @@ var file_fedfence_v1_study_service_proto_goTypes = []any{
 	(*Terms)(nil),                   // 32: fedfence.v1.Terms
 	(*RoundConfig)(nil),             // 33: fedfence.v1.RoundConfig
 	(*Query)(nil),                   // 34: fedfence.v1.Query
-	(*Study)(nil),                   // 35: fedfence.v1.Study
-	(*Review)(nil),                  // 36: fedfence.v1.Review
-	(*ClusterInfo)(nil),             // 37: fedfence.v1.ClusterInfo
-	(StudyState)(0),                 // 38: fedfence.v1.StudyState
-	(*Version)(nil),                 // 39: fedfence.v1.Version
-	(*Round)(nil),                   // 40: fedfence.v1.Round
+	(*Validity)(nil),                // 35: fedfence.v1.Validity
+	(*Study)(nil),                   // 36: fedfence.v1.Study
+	(*Review)(nil),                  // 37: fedfence.v1.Review
+	(*ClusterInfo)(nil),             // 38: fedfence.v1.ClusterInfo
+	(StudyState)(0),                 // 39: fedfence.v1.StudyState
+	(*Version)(nil),                 // 40: fedfence.v1.Version
+	(*Round)(nil),                   // 41: fedfence.v1.Round
 }
 var file_fedfence_v1_study_service_proto_depIdxs = []int32{
 	32, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
 	33, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
 	34, // 2: fedfence.v1.CreateStudyRequest.initial_query:type_name -> fedfence.v1.Query
-	35, // 3: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
-	32, // 4: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
-	33, // 5: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
-	35, // 6: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
-	34, // 7: fedfence.v1.RequestQueryRequest.query:type_name -> fedfence.v1.Query
-	36, // 8: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
-	35, // 9: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
-	32, // 10: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
-	37, // 11: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	38, // 12: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
-	35, // 13: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
-	39, // 14: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
-	35, // 15: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
-	37, // 16: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	35, // 17: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
-	37, // 18: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	39, // 19: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
-	39, // 20: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
-	40, // 21: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	40, // 22: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	0,  // 23: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
-	2,  // 24: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
-	12, // 25: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
-	14, // 26: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
-	16, // 27: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
-	4,  // 28: fedfence.v1.StudyService.RequestQuery:input_type -> fedfence.v1.RequestQueryRequest
-	6,  // 29: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
-	18, // 30: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
-	20, // 31: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
-	8,  // 32: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
-	10, // 33: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
-	22, // 34: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
-	24, // 35: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
-	26, // 36: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
-	28, // 37: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
-	30, // 38: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
-	1,  // 39: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
-	3,  // 40: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
-	13, // 41: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
-	15, // 42: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
-	17, // 43: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
-	5,  // 44: fedfence.v1.StudyService.RequestQuery:output_type -> fedfence.v1.RequestQueryResponse
-	7,  // 45: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
-	19, // 46: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
-	21, // 47: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
-	9,  // 48: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
-	11, // 49: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
-	23, // 50: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
-	25, // 51: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
-	27, // 52: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
-	29, // 53: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
-	31, // 54: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	35, // 3: fedfence.v1.CreateStudyRequest.validity:type_name -> fedfence.v1.Validity
+	36, // 4: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 5: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
+	33, // 6: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
+	35, // 7: fedfence.v1.AmendTermsRequest.validity:type_name -> fedfence.v1.Validity
+	36, // 8: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
+	34, // 9: fedfence.v1.RequestQueryRequest.query:type_name -> fedfence.v1.Query
+	35, // 10: fedfence.v1.RequestQueryRequest.validity:type_name -> fedfence.v1.Validity
+	37, // 11: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
+	35, // 12: fedfence.v1.ReviewStudyRequest.validity:type_name -> fedfence.v1.Validity
+	36, // 13: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 14: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
+	38, // 15: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	39, // 16: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
+	35, // 17: fedfence.v1.SetStudyStateRequest.validity:type_name -> fedfence.v1.Validity
+	36, // 18: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
+	35, // 19: fedfence.v1.RollBackStudyRequest.validity:type_name -> fedfence.v1.Validity
+	40, // 20: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
+	35, // 21: fedfence.v1.ExcludeMandatesRequest.validity:type_name -> fedfence.v1.Validity
+	36, // 22: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
+	38, // 23: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	36, // 24: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
+	38, // 25: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	40, // 26: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
+	40, // 27: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
+	41, // 28: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	41, // 29: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	0,  // 30: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
+	2,  // 31: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
+	12, // 32: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
+	14, // 33: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
+	16, // 34: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
+	4,  // 35: fedfence.v1.StudyService.RequestQuery:input_type -> fedfence.v1.RequestQueryRequest
+	6,  // 36: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
+	18, // 37: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
+	20, // 38: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
+	8,  // 39: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
+	10, // 40: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
+	22, // 41: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
+	24, // 42: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
+	26, // 43: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
+	28, // 44: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
+	30, // 45: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
+	1,  // 46: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
+	3,  // 47: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
+	13, // 48: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
+	15, // 49: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
+	17, // 50: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
+	5,  // 51: fedfence.v1.StudyService.RequestQuery:output_type -> fedfence.v1.RequestQueryResponse
+	7,  // 52: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
+	19, // 53: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
+	21, // 54: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
+	9,  // 55: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
+	11, // 56: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
+	23, // 57: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
+	25, // 58: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
+	27, // 59: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
+	29, // 60: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
+	31, // 61: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
+	46, // [46:62] is the sub-list for method output_type
+	30, // [30:46] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_service_proto_init() }
@@ -2115,6 +2186,7 @@ func file_fedfence_v1_study_service_proto_init() {
 	if File_fedfence_v1_study_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
 	file_fedfence_v1_study_service_proto_msgTypes[11].OneofWrappers = []any{}
 	file_fedfence_v1_study_service_proto_msgTypes[18].OneofWrappers = []any{}

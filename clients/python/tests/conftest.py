@@ -1,3 +1,4 @@
+import functools
 import itertools
 import json
 import random
@@ -12,7 +13,10 @@ import pytest
 
 import fedfence
 from fedfence.connection import Connection
+from fedfence.device import UPLOAD_RETRY_BUDGET, Device
+from fedfence.device_messages import StudyCheckIn
 from fedfence.encoding import Reader, encode_base64
+from fedfence.keys import PrivateKey
 
 ROOT = Path(__file__).parents[3]
 # It only ends a test that hangs.
@@ -97,6 +101,22 @@ class Cluster:
         code = self.issue_code()
         return fedfence.Patient.enroll_identity(self.build_client(), path, code=code, algorithm=algorithm)
 
+    def resume_and_wait_for_round(self, study):
+        """A device that checks in before its aggregator has seen the round open is told to return much later."""
+        self.run_command("study", "resume", study.id)
+        client, request = self.build_client(), [StudyCheckIn(study.id, 0, True, 0, bytes(32), b"")]
+
+        def has_open_round(server_name):
+            device = Device(client, PrivateKey.generate_random())
+            deadline = time.monotonic() + TIMEOUT_SECONDS
+            send_request = functools.partial(device.send_check_in, studies=request)
+            reply = device.retry_request(send_request, deadline, UPLOAD_RETRY_BUDGET, server_name, lambda: None)
+            device.close_connection()
+            return reply.outcomes[study.id].answer.code == "not_covered"
+
+        names = [aggregator["name"] for aggregator in json.loads(self.cluster_file.read_text())["aggregators"]]
+        wait_until(lambda: all(map(has_open_round, names)))
+
     def wait_for_round_end(self, study, number):
         def find_round():
             rounds = self.run_command("study", "show", study.id, "--rounds=1000")["rounds"]
@@ -121,9 +141,9 @@ class Cluster:
         )
 
 
-def run_cluster(started, aggregator_count=2):
+def run_cluster(started, aggregator_count=2, flags=()):
     command = [started.binary, "up", "--cluster", started.cluster_file.parent, f"--aggregators={aggregator_count}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any("is ready" in line for line in process.stdout)
             yield started
@@ -140,12 +160,26 @@ def restore_cluster(original, restored, stack):
     # The original cluster still has that address.
     (restored.cluster_file.parent / "portal-address").unlink()
     stack.enter_context(contextmanager(run_cluster)(restored, 1))
+    restored.run_command("patient", "reapply", "--no-changes")
+    for study in restored.run_command("study", "list"):
+        if study["review_state"] == "suspended":
+            restored.run_command("study", "reinstate", study["name"])
+
+
+@pytest.fixture(autouse=True)
+def config_directory(tmp_path_factory, monkeypatch):
+    """Clients and commands store the root key's statements below it."""
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path_factory.mktemp("config")))
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cluster")
-    yield from run_cluster(Cluster(build_program("./cmd/fedfence", directory), directory))
+def executable(tmp_path_factory):
+    return build_program("./cmd/fedfence", tmp_path_factory.mktemp("executable"))
+
+
+@pytest.fixture(scope="session")
+def cluster(executable, tmp_path_factory):
+    yield from run_cluster(Cluster(executable, tmp_path_factory.mktemp("cluster")))
 
 
 @pytest.fixture
@@ -171,7 +205,7 @@ def patient(cluster, identity_file):
 
 @pytest.fixture
 def request_log(monkeypatch):
-    """Each accepted request."""
+    """Each accepted request, except status reports, which run beside the session in no fixed order."""
     requests, exchange_messages = [], Connection._exchange_messages
 
     def log_request(connection, path, body, headers):
@@ -186,7 +220,7 @@ def request_log(monkeypatch):
                 len(proof) == 16,
             )
         status, response = exchange_messages(connection, path, body, headers)
-        if status == 200:
+        if status == 200 and not path.endswith("/ReportDeviceStatus"):
             requests.append(entry)
         return status, response
 

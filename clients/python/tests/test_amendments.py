@@ -31,6 +31,10 @@ def test_removed_column_is_not_read_under_a_new_grant(cluster, patient, identity
         with pytest.raises(NotPermittedError, match="needs read_columns"):
             run_round(participant)
     assert run_round(Participant(patient, study, lambda _: CLIENT, read_columns=lambda *_: None)).weight == 1
+    for fields in ["x"], {"x": ["hiv", "pulse"]}:
+        with pytest.raises(NotPermittedError, match=r"removed columns|but the terms list"):
+            run_round(Participant.wrap_client(patient, study, CLIENT, fields=fields))
+    assert run_round(Participant.wrap_client(patient, study, CLIENT, fields={"x": ["pulse"]})).weight == 1
 
 
 def test_participant_serves_only_the_criteria_for_which_it_was_built(cluster, patient):
@@ -48,20 +52,18 @@ def test_participant_serves_only_the_criteria_for_which_it_was_built(cluster, pa
     assert run_round(wrap_client(amended)).weight == 1
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_removed_column_of_an_unused_grant_is_not_read(cluster, patient, is_upgraded):
+@pytest.mark.parametrize("revokes", [False, True])
+def test_removed_column_of_an_unused_grant_is_not_read(cluster, patient, revokes):
     study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
     patient.grant_consent(study)
-    if is_upgraded:
-        patient.path.with_name(f"{patient.path.name}.columns").unlink()
-    else:
+    if revokes:
         patient.revoke_consent(study)
     patient.grant_consent(amended := amend_terms(cluster, study, fields={"x": ["pulse"]}))
     with pytest.raises(NotPermittedError, match="needs read_columns"):
         run_round(Participant(patient, amended, pytest.fail, pytest.fail))
 
 
-@pytest.mark.parametrize("history", ["revoked", "unrecorded", "unrecorded and revoked"])
+@pytest.mark.parametrize("history", ["revoked", "superseded", "revoked by the device"])
 def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(cluster, patient, tmp_path, history):
     study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
     path, fingerprint = tmp_path / "device.json", compute_fingerprint(patient._identity.patient_key.public_key)
@@ -72,9 +74,7 @@ def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(clust
     if history == "revoked":
         patient.revoke_consent(study)
         linked.sync_mandates()
-    else:
-        path.with_name(f"{path.name}.columns").unlink(missing_ok=True)
-    if history == "unrecorded and revoked":
+    if history == "revoked by the device":
         linked.revoke_mandates(study)
         # The signer needs the position of a revocation for its next grant.
         patient.revoke_consent(study)
@@ -86,7 +86,7 @@ def test_linked_device_does_not_read_a_removed_column_of_an_unused_mandate(clust
 
 
 @pytest.mark.parametrize("history", ["column removed", "column added", "newly paired", "first grant"])
-def test_upgraded_linked_device_checks_earlier_terms_once(cluster, patient, tmp_path, monkeypatch, history):
+def test_upgraded_linked_device_checks_earlier_terms(cluster, patient, tmp_path, monkeypatch, history):
     study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
     path, fingerprint = tmp_path / "device.json", compute_fingerprint(patient._identity.patient_key.public_key)
     code = f"01{patient.id.hex()}{fingerprint.hex()}"
@@ -103,20 +103,22 @@ def test_upgraded_linked_device_checks_earlier_terms_once(cluster, patient, tmp_
     call_ledger = client.call_ledger
 
     def record_call(procedure, request, *arguments, **limits):
+        # A call that the round's deadline ends has read nothing, and is repeated.
+        response = call_ledger(procedure, request, *arguments, **limits)
         if procedure == "StudyService/ListTerms":
             first_versions.append(request["firstVersion"])
-        return call_ledger(procedure, request, *arguments, **limits)
+        return response
 
     monkeypatch.setattr(client, "call_ledger", record_call)
     for _ in range(2):
         patient.grant_consent(amended, device_keys=device_keys)
         (linked := LinkedPatient(client, path)).sync_mandates()
-        if history == "column removed":
+        if history != "column added":
             with pytest.raises(NotPermittedError, match="needs read_columns"):
                 run_round(Participant(linked, amended, pytest.fail, pytest.fail))
         else:
             assert run_round(Participant(linked, amended, lambda _: CLIENT, lambda _: None)).weight == 1
-    assert first_versions.count(1) == (1 if history.startswith("column") else 0)
+    assert first_versions.count(1) == 2
 
 
 def write_previous_device_file(path, patient):
@@ -143,7 +145,7 @@ def test_upgraded_linked_device_checks_the_terms_from_before_a_restore(own_clust
         for study in narrowed, widened:
             patient.grant_consent(study, device_keys=device_keys)
         linked = LinkedPatient(restored.build_client(), path)
-        assert [mandate.grant.previous_position for mandate in linked.sync_mandates()] == [0, 0]
+        assert len(linked.sync_mandates()) == 2
         assert run_round(Participant(linked, widened, lambda _: CLIENT, lambda _: None)).weight == 1
         with pytest.raises(NotPermittedError, match="needs read_columns"):
             run_round(Participant(linked, narrowed, pytest.fail, pytest.fail))
@@ -151,7 +153,8 @@ def test_upgraded_linked_device_checks_the_terms_from_before_a_restore(own_clust
 
 @pytest.mark.parametrize("procedure", ["ListTerms", "ListDeviceMandates"])
 def test_stop_event_ends_the_retries_of_a_ledger_read(cluster, patient, tmp_path, monkeypatch, procedure):
-    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["pulse"]}})
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"fields": {"x": ["hiv", "pulse"]}})
+    study = amend_terms(cluster, study, fields={"x": ["pulse"]})
     device_keys = write_previous_device_file(path := tmp_path / "device.json", patient)
     for _ in range(2):
         patient.grant_consent(study, device_keys=device_keys)

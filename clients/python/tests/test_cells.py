@@ -10,13 +10,21 @@ import numpy as np
 import pytest
 from test_participant import ArrayWrapper
 
-from fedfence.cells import find_value, is_missing, meets_criterion, parse_number
+from fedfence.cells import find_value, is_missing, parse_number
 from fedfence.errors import InvalidDataError
 from fedfence.query import Column, Evaluation, Statistics
 from fedfence.scope import Scope
 from fedfence.terms import Terms
 
 VECTORS = json.loads((Path(__file__).parents[3] / "model/cells/testdata/vectors.json").read_bytes())
+
+
+def build_terms(*criteria):
+    return Terms(b"", Scope("research", frozenset({"x"}), 0, "USD"), {}, criteria, 1, None, {})
+
+
+def meets_criterion(cell, comparison, value, decimal_separator="."):
+    return build_terms(("x", comparison, value)).meets_criteria({"x": cell}, decimal_separator)
 
 
 def test_cells_are_read_as_in_go():
@@ -27,9 +35,10 @@ def test_cells_are_read_as_in_go():
     for vector in VECTORS["categories"]:
         assert {cell: find_value(vector["values"], cell) for cell in vector["indexes"]} == vector["indexes"]
     for vector in VECTORS["comparisons"]:
-        arguments = vector["operator"], vector["value"], vector["separator"]
+        marker = [("x", "!=", "∅")] * (parse_number(vector["value"]) is not None)
+        terms = build_terms(("x", vector["operator"], vector["value"]), *marker)
         cells = vector["matching"] + vector["other"]
-        assert [cell for cell in cells if meets_criterion(cell, *arguments)] == vector["matching"]
+        assert [cell for cell in cells if terms.meets_criteria({"x": cell}, vector["separator"])] == vector["matching"]
 
 
 def test_statistics_count_codes_exactly():
@@ -50,13 +59,13 @@ def test_parsed_numbers_are_compared_by_value():
 
 
 @pytest.mark.parametrize(("cell", "value"), [("2.50", "2.5"), ("01882", "1882")])
-def test_signed_criterion_is_exact_only_for_a_column_of_codes(cell, value):
+def test_signed_exclusion_selects_no_other_spelling_of_its_number(cell, value):
     scope, criterion = Scope("research", frozenset({"dose"}), 0, "USD"), ("dose", "!=", value)
     numeric = Terms(b"", scope, {}, (criterion,), 1, None, {})
     exact = Terms(b"", scope, {}, (criterion, ("dose", "!=", "∅")), 1, None, {})
     assert not numeric.meets_criteria({"dose": cell})
-    assert all(exact.meets_criteria({"dose": other}) for other in (cell, 7, "A1"))
-    assert not exact.meets_criteria({"dose": value})
+    assert all(exact.meets_criteria({"dose": other}) for other in (7, "A1"))
+    assert not any(exact.meets_criteria({"dose": other}) for other in (cell, value))
     assert not numeric.permits_terms(exact)
     assert not exact.permits_terms(numeric)
 
@@ -88,8 +97,8 @@ def test_statistics_count_no_number_as_missing():
         return list(Statistics([Column("x", 0, 10_000)], 2).compute_values({"x": cells}))
 
     actual = compute_values(ArrayWrapper(70.0), np.array([80.5]), ArrayWrapper(np.nan), np.ma.masked)
-    assert actual == compute_values(70, 80.5, None, "refused")
-    for cell in "80,5", ArrayWrapper([1, 2]):
+    assert actual == compute_values(70, 80.5, None, "UNK")
+    for cell in "80,5", "≥22.3", "High", ArrayWrapper([1, 2]):
         with pytest.raises(InvalidDataError):
             compute_values(cell)
 

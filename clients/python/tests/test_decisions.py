@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+import tempfile
 import threading
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
@@ -17,7 +19,7 @@ from fedfence.keys import compute_fingerprint
 
 STEPS = {
     f"{kind}-{scenario['name']}": scenario["steps"]
-    for scenario in json.loads((ROOT / "test/decisions/scenarios.json").read_text())
+    for scenario in json.loads(subprocess.check_output(["go", "run", "./test/decisions/printscenarios"], cwd=ROOT))
     for kind in scenario["clients"]
 }
 
@@ -48,6 +50,7 @@ class Runner:
         self.known, self.is_linked = self.current, name.startswith("linked")
         self.path, self.other_path = directory / "file.json", self.current.directory / f"{name}.json"
         self.network, self.missing_count, self.storage_faults = "online", 0, ExitStack()
+        self.grant_thread = None
         self.waiting_grant, self.grant_paused, self.grant_resumed = None, threading.Event(), threading.Event()
         if self.is_linked:
             other = self.open_other_device()
@@ -58,14 +61,16 @@ class Runner:
         self.patient = self.open_patient()
 
     def open_other_device(self):
-        return Patient(self.current.build_client(), self.other_path)
+        """It has no outbox, whose revocations it would resend after a restore."""
+        directory = tempfile.mkdtemp(dir=self.path.parent)
+        return Patient(self.current.build_client(), shutil.copy(self.other_path, directory))
 
     def open_patient(self):
         client = self.known.build_client()
         patient, call_ledger = (LinkedPatient if self.is_linked else Patient)(client, self.path), client.call_ledger
 
         def call_over_network(*arguments, **limits):
-            if threading.current_thread() is not threading.main_thread():
+            if threading.current_thread() is self.grant_thread:
                 self.grant_paused.set()
                 assert self.grant_resumed.wait(TIMEOUT_SECONDS)
             response = None if self.network == "offline" else call_ledger(*arguments, **limits)
@@ -84,7 +89,13 @@ class Runner:
             self.patient.grant_consent(self.known.studies[name])
 
     def run_start_grant(self, name):
-        self.waiting_grant = start_thread(lambda: self.run_grant(name))
+        def grant_in_thread():
+            self.grant_thread = threading.current_thread()
+            self.run_grant(name)
+
+        self.grant_paused.clear()
+        self.grant_resumed.clear()
+        self.waiting_grant = start_thread(grant_in_thread)
         assert self.grant_paused.wait(TIMEOUT_SECONDS)
 
     def run_revoke(self, name):

@@ -1,3 +1,5 @@
+import json
+import os
 from types import SimpleNamespace
 
 import numpy as np
@@ -5,7 +7,8 @@ import pytest
 import safetensors.numpy
 
 from fedfence import InvalidDataError, load_model, save_model
-from fedfence.model import Model, parse_model
+from fedfence.files import write_json_file
+from fedfence.model import KINDS_KEY, TIES_KEY, Model, parse_model
 from fedfence.tensor_order import find_tensor_order
 from fedfence.update import compute_delta, quantize_delta
 
@@ -95,3 +98,45 @@ def test_change_of_a_large_integer_is_exact(trained_type):
     parent = {"count": np.array([2**63, 2**62, 5], np.uint64), "offset": np.array(-(2**62), np.int64)}
     trained = {"count": np.array([2**63 - 3, 2**62 + 1, 0], trained_type), "offset": np.array(-(2**62) - 1)}
     assert compute_delta(parent, trained).tolist() == [-3, 1, -5, -1]
+
+
+def test_file_order_is_used_only_where_a_swap_is_impossible():
+    def find_order(**sizes):
+        return find_tensor_order(Model({name: np.zeros(size) for name, size in sizes.items()}, {}), object())
+
+    assert find_order(bias=1, weight=2) == ["bias", "weight"]
+    assert find_order(encoder=2, decoder=2) == ["encoder", "decoder"]
+    for names in ("decoder", "encoder"), ("layers.10", "layers.2"):
+        with pytest.raises(InvalidDataError, match="pass tensor_names"):
+            find_order(**dict.fromkeys(names, 2))
+
+
+def save_metadata(directory, key, tensors, **options):
+    save_model(path := directory / "model.safetensors", tensors, **options)
+    return json.loads(parse_model(path.read_bytes()).metadata.get(key, "{}"))
+
+
+def test_batch_normalization_in_a_keras_list_is_found_or_must_be_declared(tmp_path):
+    kernel, expected = np.eye(2), {"parameter_000004": "statistic", "parameter_000005": "variance"}
+    assert save_metadata(tmp_path, KINDS_KEY, [kernel, [0, 0], [1, 1], [0, 0], [0, 0], [1, 1]]) == expected
+    trained = [kernel, [0, 1], [1, 2], [0, -1], [3, 0], [40, 2]]
+    with pytest.raises(InvalidDataError, match=r"arrays 4 and 5 .* batch normalization"):
+        save_metadata(tmp_path, KINDS_KEY, trained)
+    assert save_metadata(tmp_path, KINDS_KEY, trained, kinds={4: "statistic", 5: "variance"}) == expected
+    layer_normalizations = [kernel, [0, 0], [1, 1], [0, 0], [1, 1], [0, 0]]
+    for tensors in layer_normalizations, [*trained, np.array(7)]:
+        assert not save_metadata(tmp_path, KINDS_KEY, tensors)
+
+
+def test_only_names_of_the_same_memory_are_tied(tmp_path):
+    weight = np.eye(2)
+    tensors = {"encoder": weight, "decoder": weight[:], "equal": weight.copy(), "row": weight[0]}
+    assert save_metadata(tmp_path, TIES_KEY, tensors) == {"decoder": "encoder"}
+
+
+def test_write_without_keys_replaces_a_leftover_and_lists_no_directory(tmp_path, monkeypatch):
+    (tmp_path / "device.spent.tmp-locked").touch()
+    with monkeypatch.context() as context:
+        context.setattr(os, "scandir", lambda _: pytest.fail("the directory was listed"))
+        write_json_file(tmp_path / "device.spent", {})
+    assert [path.name for path in tmp_path.iterdir()] == ["device.spent"]

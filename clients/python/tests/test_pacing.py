@@ -13,6 +13,7 @@ from conftest import TIMEOUT_SECONDS
 
 from fedfence.connection import Connection, Link
 from fedfence.device_messages import Appointment
+from fedfence.errors import RejectionError
 from fedfence.keys import PrivateKey
 from fedfence.schedule import Schedule, StudySchedule
 from fedfence.server_list import Server, ServerDirectory
@@ -123,3 +124,28 @@ def test_write_waits_in_the_queues_of_a_majority(replica_count, expected_timeout
     ledgers.retry_write(send_write, time.monotonic() + TIMEOUT_SECONDS)
     has_ended.set()
     assert sorted(timeout_factors, reverse=True) == expected_timeouts
+
+
+def test_write_hedges_a_late_answer_on_a_declinable_connection():
+    has_ended = threading.Event()
+
+    def send_write(connection):
+        connection.was_dialed = True
+        connection.confirm_handshake(connection)
+        return connection.is_declinable or not has_ended.wait(TIMEOUT_SECONDS)
+
+    ledgers = build_group("ledger", ["unused:1", "unused:2"], TIMEOUT_SECONDS / 4)
+    assert ledgers.retry_write(send_write, time.monotonic() + TIMEOUT_SECONDS / 8)
+    has_ended.set()
+
+
+def test_write_hedges_a_late_handshake(cluster):
+    """Without the hedge, the second attempt would start after the call's timeout."""
+    client = cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS, timeout_seconds=TIMEOUT_SECONDS / 2)
+    servers = client.ledgers._order_servers("")
+    # The kernel accepts the connection, and nothing answers.
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        paused = Server("ledger", "paused", "{}:{}".format(*silent.getsockname()))
+        client.ledgers._order_servers = lambda _: [paused, *servers]
+        with pytest.raises(RejectionError, match="truncated"):
+            client.call_ledger("PatientService/Write", {})

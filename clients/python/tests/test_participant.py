@@ -45,6 +45,11 @@ def run_round(participant, *, repeats_late_round=True):
     return wait_until(try_round)
 
 
+def read_before_check_in(name):
+    """A private turn reads on another thread."""
+    assert threading.current_thread() is threading.main_thread(), f"a turn read {name}"
+
+
 def build_participant(patient, study, fit=lambda parameters, config: (parameters, 1, {}), fields=("x",)):
     return Participant.wrap_client(patient, study, SimpleNamespace(fit=fit), fields=fields)
 
@@ -265,7 +270,7 @@ def test_device_counts_the_budget_that_a_restored_ledger_lost(private_study, pat
     identity_file.with_name(identity_file.name + ".spent").write_text(json.dumps(content))
     patient.grant_consent(private_study)
     with pytest.raises(BudgetExhaustedError):
-        run_round(Participant(patient, private_study, pytest.fail, pytest.fail))
+        run_round(Participant(patient, private_study, pytest.fail, read_before_check_in))
 
 
 @pytest.mark.parametrize("changes_terms", [False, True])
@@ -282,7 +287,7 @@ def test_no_data_is_read_for_less_noise_than_was_signed(private_study, patient, 
     )
     patient.grant_consent(private_study)
     with pytest.raises(NotPermittedError):
-        run_round(Participant(patient, private_study, pytest.fail, pytest.fail))
+        run_round(Participant(patient, private_study, pytest.fail, read_before_check_in))
 
 
 def test_private_study_gets_zeros_from_training_that_outlasts_the_round(private_study, patient):

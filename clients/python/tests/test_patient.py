@@ -29,7 +29,7 @@ def expect_lost_message(client, *, is_delivered):
     call_ledger = client.call_ledger
 
     def lose_message(procedure, request, *_):
-        if procedure == "PatientService/GetAudit":
+        if procedure in ("PatientService/GetAudit", "PatientService/GetKeyPosition"):
             return call_ledger(procedure, request)
         if is_delivered:
             call_ledger(procedure, request)
@@ -166,15 +166,23 @@ def test_grant_from_a_recovered_file_keeps_the_expiry(cluster, study, patient, t
     assert recovered.get_mandate(study.id).grant.expiry_ms == patient.get_mandate(study.id).grant.expiry_ms
 
 
-def test_signed_revocation_of_an_earlier_release_survives_a_restore(cluster, study, patient, identity_file):
-    patient.grant_consent(study)
+def test_removed_device_loses_its_mandates_and_gets_no_other(cluster, study, patient, identity_file, tmp_path):
+    key = bytes.fromhex(prepare_device_file(tmp_path / "device.json")[:-6])
+    other_study = cluster.create_study({"weights": [0.0]})
+    link_position = patient.link_device(key).position
+    patient.grant_consent(study, device_keys=[key])
+    patient.grant_consent(other_study)
+    assert patient.get_mandate(study.id).grant.validity
     with expect_lost_message(patient.client, is_delivered=False):
-        patient.revoke_consent(study)
-    shutil.rmtree(f"{identity_file}.revocations")
-    restored = cluster.build_client()
-    restored.cluster_id, restored.previous_cluster_ids = bytes(16), [restored.cluster_id]
-    (request,) = Patient(restored, identity_file).store.load_state().list_revocations()
-    assert (request.study_id, request.study_name) == (0, study.name)
+        patient.remove_device(key)
+    restarted = Patient(patient.client, identity_file)
+    assert [mandate.grant.study_id for mandate in restarted.list_mandates()] == [other_study.id]
+    with pytest.raises(RejectionError, match="device_removed"):
+        restarted.grant_consent(study, device_keys=[key])
+    restarted.grant_consent(study)
+    assert list_states(patient) == ["revoked", "active", "active"]
+    (device,) = (item for item in patient.get_audit().devices if item.public_key == key)
+    assert device.removal_position > link_position
 
 
 def test_invalid_input_signs_nothing(study, patient, identity_file):
@@ -301,3 +309,19 @@ def test_expiry_counts_from_ledger_time_and_survives_signing_again(study, patien
     assert (expiry_ms - receipt.time_ms) / 86_400_000 == pytest.approx(30, abs=0.01)
     patient.grant_consent(study)
     assert patient.get_mandate(study.id).grant.expiry_ms == expiry_ms
+
+
+def test_writes_succeed_after_a_read_of_a_stale_ledger_time(study, patient, monkeypatch):
+    call_ledger = patient.client.call_ledger
+
+    def return_stale_time(procedure, *arguments, **limits):
+        response = call_ledger(procedure, *arguments, **limits)
+        if procedure == "PatientService/GetKeyPosition":
+            response["cluster"]["timeMs"] = str(int(response["cluster"]["timeMs"]) - 3_600_000)
+        return response
+
+    monkeypatch.setattr(patient.client, "call_ledger", return_stale_time)
+    patient.grant_consent(study)
+    patient.link_device(patient.device_key.public_key)
+    patient.create_recovery_code()
+    assert list_states(patient) == ["active"]

@@ -146,7 +146,7 @@ def test_criteria_are_evaluated_once_per_grant(cluster, patient):
     patient.grant_consent(study)
     for is_eligible in (lambda _: False, pytest.fail):
         with pytest.raises(NotEligibleError):
-            Participant(patient, study, pytest.fail, pytest.fail, is_eligible=is_eligible).run_rounds()
+            Participant(patient, study, pytest.fail, lambda _: [1], is_eligible=is_eligible).run_rounds()
 
 
 def test_client_without_evaluate_skips_a_private_round_only_before_data_is_read(cluster, patient):
@@ -165,7 +165,7 @@ def test_clamped_metric_stays_in_its_range_without_privacy():
 
 
 def test_earlier_release_does_not_decide_eligibility_for_a_quoted_code(cluster, patient, tmp_path):
-    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["dx = 345.10"]})
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["dx = '\"345.10\"'"]})
     patient.grant_consent(study)
     decisions = []
 
@@ -175,7 +175,7 @@ def test_earlier_release_does_not_decide_eligibility_for_a_quoted_code(cluster, 
 
     def count_decisions():
         with pytest.raises(NotEligibleError):
-            Participant(patient, study, pytest.fail, pytest.fail, is_eligible=is_eligible).run_rounds()
+            Participant(patient, study, pytest.fail, lambda _: [1], is_eligible=is_eligible).run_rounds()
         return len(decisions)
 
     assert [count_decisions(), count_decisions()] == [1, 1]

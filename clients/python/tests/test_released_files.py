@@ -12,10 +12,11 @@ import fedfence
 STUDY = "rare-arrhythmia"
 
 
-@pytest.fixture
-def released_cluster(cluster, tmp_path):
+@pytest.fixture(params=["1f132b5", "1716145b"])
+def released_cluster(request, cluster, tmp_path):
     """The cluster that a release stored, on free ports."""
-    subprocess.run(["tar", "-xf", ROOT / "test/compatibility/testdata/1f132b5.tar.xz", "-C", tmp_path], check=True)
+    archive_path = ROOT / f"test/compatibility/testdata/{request.param}.tar.xz"
+    subprocess.run(["tar", "-xf", archive_path, "-C", tmp_path], check=True)
     with ExitStack() as stack:
         ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(5)]
     for path in [tmp_path / "cluster/cluster.json", *tmp_path.glob("cluster/nodes/*/*.json")]:

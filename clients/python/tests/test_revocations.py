@@ -9,23 +9,32 @@ import pytest
 from conftest import TIMEOUT_SECONDS
 from test_patient import expect_lost_message, list_states
 
-from fedfence import InvalidDataError, LinkedPatient, Participant, Patient, UnavailableError, prepare_device_file
+from fedfence import (
+    InvalidDataError,
+    LinkedPatient,
+    Participant,
+    Patient,
+    RejectionError,
+    UnavailableError,
+    prepare_device_file,
+)
 from fedfence.connection import Connection
+from fedfence.consent import Revocation
 from fedfence.encoding import decode_base64, encode_base64
 from fedfence.files import lock_file
-from fedfence.keys import compute_fingerprint
+from fedfence.keys import PrivateKey, compute_fingerprint
 
 
 def revoke_offline(patient, study):
     """Return the revocation's file."""
     with expect_lost_message(patient.client, is_delivered=False):
         patient.revoke_consent(study)
-    (path,) = Path(f"{patient.path}.revocations").iterdir()
+    (path,) = Path(f"{patient.path}.revocations").glob("*.json")
     return path
 
 
 def fail_next_attempt(monkeypatch, run_before_retry):
-    """Return an event that follows `run_before_retry`. A replaced write can return while its attempt still runs."""
+    """Return an event that follows `run_before_retry`."""
     finished = threading.Event()
 
     def fail_attempt(*_):
@@ -60,6 +69,7 @@ def test_stored_revocation_does_not_extend_the_default_expiry(
     if is_answered:
         # An earlier release resends the signed write, and leaves the file.
         path.write_bytes(content)
+        (path.parent / "answered" / path.name).unlink()
     else:
         revoke_offline(patient, study)
     time_ms = patient.grant_consent(study).time_ms
@@ -75,7 +85,7 @@ def test_device_revocation_ends_beside_a_held_lock(cluster, linked, has_read_man
         restarted = LinkedPatient(cluster.build_client(), linked.path)
         assert (restarted.has_pending_revocations(), restarted.list_mandates()) == (False, [])
     restarted.sync_mandates()
-    assert not list(Path(f"{linked.path}.revocations").iterdir())
+    assert not list(Path(f"{linked.path}.revocations").glob("*.json"))
 
 
 def test_device_without_a_mandates_file_stores_a_revocation_offline(cluster, study, patient, linked):
@@ -125,7 +135,7 @@ def test_device_revocation_ends_on_a_full_disk(cluster, linked, monkeypatch):
     assert not LinkedPatient(cluster.build_client(), linked.path).has_pending_revocations()
 
 
-def test_retry_of_a_replaced_revocation_ends_no_later_grant(cluster, study, patient, monkeypatch):
+def test_retry_of_a_revocation_that_another_call_sent_ends_no_later_grant(cluster, study, patient, monkeypatch):
     patient.grant_consent(study)
     retrying, receipts = Patient(cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS), patient.path), []
     finished = fail_next_attempt(
@@ -133,28 +143,98 @@ def test_retry_of_a_replaced_revocation_ends_no_later_grant(cluster, study, pati
     )
     receipt = retrying.revoke_consent(study)
     assert finished.wait(TIMEOUT_SECONDS)
-    assert receipt == receipts[0]
+    assert receipts[0].position < receipt.position < receipts[1].position
     assert list_states(patient) == ["revoked", "active"]
 
 
-def test_retry_of_a_replaced_device_revocation_ends_no_later_grant(cluster, study, patient, linked, monkeypatch):
-    def replace_and_grant():
+def test_retry_of_a_device_revocation_that_another_call_sent_ends_no_later_grant(
+    cluster, study, patient, linked, monkeypatch
+):
+    def revoke_and_grant():
         (receipt,) = LinkedPatient(cluster.build_client(), linked.path).revoke_mandates()
         patient.grant_consent(study, device_keys=[linked.device_key.public_key], override_position=receipt.position)
 
     retrying = LinkedPatient(cluster.build_client(attempt_timeout_seconds=TIMEOUT_SECONDS), linked.path)
-    finished = fail_next_attempt(monkeypatch, replace_and_grant)
+    finished = fail_next_attempt(monkeypatch, revoke_and_grant)
     assert retrying.revoke_mandates() == []
     assert finished.wait(TIMEOUT_SECONDS)
     assert list_states(patient) == ["revoked", "active"]
 
 
+def store_signed_revocation(patient, study):
+    """Store a pending revocation in the identity file, as the earlier releases did. Return its file's path."""
+    header = patient._identity.build_header(patient.client)
+    content = json.loads(patient.path.read_text())
+    content["state"]["unacknowledged"] = [
+        patient._identity.sign_payload(Revocation(header, study.id).encode_bytes()).format_json()
+    ]
+    patient.path.write_text(json.dumps(content))
+    return Path(f"{patient.path}.revocations/{header.nonce.hex()}.json")
+
+
+def store_released_request(patient, digit, study_id, **fields):
+    """Write a file as release 1716145b did. Its nonce repeats `digit`."""
+    content = {
+        "format_version": 1,
+        "patient_id": patient.id.hex(),
+        "nonce": 32 * digit,
+        "cluster_id": patient.client.cluster_id.hex(),
+        "study": study_id,
+    }
+    (directory := Path(f"{patient.path}.revocations")).mkdir(exist_ok=True)
+    (directory / f"{32 * digit}.json").write_text(json.dumps(content | fields))
+
+
 def test_signed_write_replaces_an_empty_revocation_file(study, patient):
     patient.grant_consent(study)
-    revoke_offline(patient, study).write_bytes(b"")
+    (path := store_signed_revocation(patient, study)).parent.mkdir()
+    path.touch()
     patient.grant_consent(study)
     assert list_states(patient) == ["revoked", "active"]
     assert patient.get_mandate(study.id)
+    assert json.loads(patient.path.read_text())["state"]["unacknowledged"] == []
+
+
+def test_signed_revocation_of_an_earlier_release_survives_a_restore_and_a_save(cluster, study, patient):
+    patient.grant_consent(study)
+    store_signed_revocation(patient, study)
+    restored = cluster.build_client()
+    restored.cluster_id, restored.previous_cluster_ids = bytes(16), [restored.cluster_id]
+    store = Patient(restored, patient.path).store
+    store.apply_update(lambda _: None)
+    store.save_changes(TIMEOUT_SECONDS)
+    (request,) = Patient(restored, patient.path).store.load_state().list_revocations()
+    assert (request.study_id, request.study_name) == (0, study.name)
+
+
+def test_released_files_send_only_the_requests_that_were_neither_replaced_nor_answered(study, patient):
+    patient.grant_consent(study)
+    store_released_request(patient, "1", 0)
+    store_released_request(patient, "2", 0, is_answer=True, replaced_nonces=[32 * "1"])
+    store_released_request(patient, "3", study.id)
+    store_released_request(patient, "4", study.id, study_name=study.name, replaced_nonces=[32 * "3"])
+    assert patient.get_mandate(study.id) is None
+    assert [receipt.ended_count for receipt in patient.resend_revocations()] == [1]
+    assert Patient(patient.client, patient.path).resend_revocations() == []
+    assert [item.nonce.hex() for item in patient.get_audit().revocations] == [32 * "4"]
+
+
+def test_unanswered_revocation_delays_no_other_and_every_grant(cluster, study, patient, monkeypatch):
+    blocked_study, call_ledger = cluster.create_study({"weights": [0.0]}), patient.client.call_ledger
+    for granted in (blocked_study, study):
+        patient.grant_consent(granted)
+    for digit, revoked in (("1", blocked_study), ("2", study)):
+        store_released_request(patient, digit, revoked.id, study_name=revoked.name)
+
+    def block_first_request(procedure, request):
+        if "write" in request and 16 * b"\x11" in decode_base64(request["write"]["payload"]):
+            raise UnavailableError("lost")
+        return call_ledger(procedure, request)
+
+    monkeypatch.setattr(patient.client, "call_ledger", block_first_request)
+    with pytest.raises(UnavailableError):
+        patient.grant_consent(study)
+    assert list_states(patient) == ["active", "revoked"]
 
 
 def test_empty_revocation_file_stops_only_training_until_a_revocation_of_all(study, patient):
@@ -180,3 +260,52 @@ def test_damaged_terms_do_not_block_a_linked_device(cluster, linked, method_name
     with pytest.raises(InvalidDataError, match="lacks the signed terms"):
         restarted.list_mandates()
     assert len(getattr(restarted, method_name)()) == 1
+
+
+def test_copy_replaces_a_damaged_file(cluster, study, patient):
+    patient.grant_consent(study)
+    path = revoke_offline(patient, study)
+    path.write_bytes(path.read_bytes()[:20])
+    (receipt,) = Patient(cluster.build_client(), patient.path).resend_revocations()
+    assert list_states(patient) == ["revoked"]
+
+    (answered_path := path.parent / "answered" / path.name).write_bytes(b"")
+    (request,) = patient.store.load_state().requests.values()
+    assert request.answer.position == receipt.position
+    (path.parent / "copies" / path.name).write_bytes(b"")
+    with pytest.raises(InvalidDataError, match=f"answered/{path.name} is damaged"):
+        patient.list_mandates()
+    patient.revoke_all_consent()
+    assert not answered_path.exists()
+
+
+def test_removal_below_cluster_version_4_revokes_and_is_sent_after_the_upgrade(study, patient, monkeypatch):
+    tablet_key, call_ledger = PrivateKey.generate_random("p256").public_key, patient.client.call_ledger
+    patient.grant_consent(study, device_keys=[tablet_key])
+
+    def refuse_removal(procedure, request, *arguments, **limits):
+        if b"device-removal" in decode_base64(request.get("write", {}).get("payload", "")):
+            raise RejectionError("cluster_version", "the ledger is at 3")
+        return call_ledger(procedure, request, *arguments, **limits)
+
+    monkeypatch.setattr(patient.client, "call_ledger", refuse_removal)
+    with pytest.raises(RejectionError, match="1 ended now"):
+        patient.remove_device(tablet_key)
+    assert list_states(patient) == ["revoked"]
+    with pytest.raises(RejectionError, match="has removed a device"):
+        patient.grant_consent(study, device_keys=[tablet_key])
+    patient.grant_consent(study)
+    monkeypatch.undo()
+    patient.grant_consent(study)
+    assert [device.public_key for device in patient.get_audit().devices if device.removal_position] == [tablet_key]
+
+
+def test_device_of_an_earlier_release_can_verify_a_grant(linked, monkeypatch):
+    call_ledger = linked.client.call_ledger
+
+    def omit_flag(procedure, request, *arguments, **limits):
+        return call_ledger(procedure, request | {"readsValidity": False}, *arguments, **limits)
+
+    monkeypatch.setattr(linked.client, "call_ledger", omit_flag)
+    (mandate,) = linked.sync_mandates()
+    assert mandate.grant.validity is None

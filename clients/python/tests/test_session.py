@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_SECONDS, wait_until
-from test_participant import build_participant, run_round
+from test_participant import build_participant
 from test_training_code import create_private_study
 
 from fedfence import BudgetExhaustedError, LinkedPatient, NoMandateError, ParticipantGroup, prepare_device_file
@@ -75,7 +75,7 @@ def test_group_shares_one_check_in_and_learns_a_grant_from_the_reply(
 def test_next_session_continues_from_the_files(cluster, patient, device_file, request_log, monkeypatch):
     study = cluster.create_study({"weights": [0.0]}, schedule={"round_duration": "1h"}, paused=True)
     grant_consent(patient, study, device_file)
-    cluster.run_command("study", "resume", study.id)
+    cluster.resume_and_wait_for_round(study)
 
     def run_session():
         request_log.clear()
@@ -143,20 +143,11 @@ def test_revocation_by_the_go_command_stops_a_linked_device(cluster, study, pati
     assert linked.get_mandate(study.id) is None
 
 
-def test_device_trains_at_an_aggregator_without_sessions(study, patient, request_log, monkeypatch):
-    post_request = Connection.post_request
-    monkeypatch.setattr(
-        Connection, "post_request", lambda self, path, *rest: post_request(self, path.replace("/v3/", "/v9/"), *rest)
-    )
-    patient.grant_consent(study)
-    run_round(build_participant(patient, study))
-    assert [request.path for request in request_log[-2:]] == ["/v2/check-in", "/v2/upload"]
-
-
 def test_training_time_does_not_affect_attendance_in_a_private_study(cluster, patient, request_log, monkeypatch):
     study, has_ended = create_private_study(cluster, "1h", paused=True), threading.Event()
     patient.grant_consent(study)
-    cluster.run_command("study", "resume", study.id)
+    cluster.resume_and_wait_for_round(study)
+    request_log.clear()
     participant = build_participant(patient, study, lambda *_: has_ended.wait(TIMEOUT_SECONDS))
     wait_until(lambda: participant.run_session(timeout_seconds=3) and any(request.upload for request in request_log))
     request_log.clear()
@@ -192,7 +183,7 @@ def test_upload_does_not_offer_the_unused_token_of_its_check_in(study, patient, 
 
 
 @pytest.mark.parametrize("is_periodic", [True, False])
-def test_group_checks_in_during_a_periodic_read_only(
+def test_group_checks_in_during_a_read_of_the_mandates(
     cluster, patient, study, device_file, request_log, monkeypatch, is_periodic
 ):
     monkeypatch.setattr("fedfence.schedule.LINKING_READ_SECONDS", 0.1 if is_periodic else 3600)
@@ -217,13 +208,8 @@ def test_group_checks_in_during_a_periodic_read_only(
         if not is_periodic:
             grant_consent(patient, cluster.create_study({"weights": [0.0]}), device_file)
         wait_until(lambda: blocked_reads)
-        if is_periodic:
-            wait_for_upload()
-            wait_for_upload()
-        else:
-            request_log.clear()
-            time.sleep(3)
-            assert not request_log
+        wait_for_upload()
+        wait_for_upload()
         assert len(blocked_reads) == 1
         unblock_event.set()
         wait_for_upload()

@@ -1,4 +1,4 @@
-"""The test vectors of docs/device-protocol.md, which the Go library passes too."""
+"""The test vectors of docs/reference/device-protocol.md, which the Go library passes too."""
 
 import dataclasses
 import hashlib
@@ -14,9 +14,13 @@ from fedfence.consent import (
     Header,
     Revocation,
     SignedPayload,
+    Validity,
     encode_audit_request,
+    encode_device_link,
+    encode_device_removal,
     encode_device_revocation,
     encode_key_authorization,
+    encode_named_revocation,
 )
 from fedfence.device_messages import (
     Appointment,
@@ -24,12 +28,11 @@ from fedfence.device_messages import (
     StudyCheckIn,
     encode_mandate_request,
     encode_session_check_in,
-    parse_assignment,
     parse_session_reply,
 )
 from fedfence.keys import compute_fingerprint, verify_signature
 
-DOCUMENT = (ROOT / "docs/device-protocol.md").read_text(encoding="utf-8")
+DOCUMENT = (ROOT / "docs/reference/device-protocol.md").read_text(encoding="utf-8")
 VECTORS = {name: bytes.fromhex(digits) for name, digits in re.findall(r"(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)", DOCUMENT)}
 
 KEY = PrivateKey("ed25519", b"\x44" * 32)
@@ -38,6 +41,7 @@ SCOPE = Scope("research", ["labels", "ecg"], 5, "USD")
 TIME_MS = 1_800_000_000_000
 TERMS_HASH = b"\x77" * 32
 GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,), TERMS_HASH)
+VALIDITY = Validity(key_position=2, cluster_version=4, expiry_ms=TIME_MS - 60_000)
 
 
 def test_encoded_bytes_equal_the_vectors(monkeypatch):
@@ -52,18 +56,24 @@ def test_encoded_bytes_equal_the_vectors(monkeypatch):
         "grant_signature": KEY.sign_message(GRANT.encode_bytes()),
         "revocation": Revocation(HEADER, 7).encode_bytes(),
         "audit_request": encode_audit_request(HEADER, TIME_MS),
-        "check_in_body": signer.encode_check_in(b"", TERMS_HASH, b"\x88"),
         "session_body": encode_session_check_in(
             HEADER.cluster_id, KEY, b"", 30, [StudyCheckIn(7, 5, True, 2000, TERMS_HASH, b"\x88")]
         ),
-        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"])[2], 2, payload, 1),
+        "upload_body": signer.encode_upload(
+            parse_session_reply(VECTORS["session_reply"]).outcomes[7].answer, 2, payload, 1
+        ),
         "device_revocation": encode_device_revocation(HEADER, 7, 9),
         "key_authorization": encode_key_authorization(HEADER, KEY.public_key),
+        "grant_3": dataclasses.replace(GRANT, validity=VALIDITY).encode_bytes(),
+        "key_authorization_2": encode_key_authorization(HEADER, KEY.public_key, VALIDITY),
+        "revocation_2": encode_named_revocation(HEADER, "heart"),
+        "device_link": encode_device_link(HEADER, VALIDITY, KEY.public_key),
+        "device_removal": encode_device_removal(HEADER, KEY.public_key),
         "device_key_text": bytes.fromhex(format_device_key(KEY.public_key)),
         "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
         "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
     }
-    parsed_only = {"assignment", "session_reply", "pairing_code", "p256_grant_signature"}
+    parsed_only = {"session_reply", "pairing_code", "p256_grant_signature"}
     assert actual == {name: vector for name, vector in VECTORS.items() if name not in parsed_only}
 
 
@@ -73,9 +83,10 @@ def test_vectors_parse():
         HEADER.patient_id,
         compute_fingerprint(KEY.public_key),
     )
-    token, appointment, assignment = parse_assignment(VECTORS["assignment"])
+    token, grant_position, outcomes = parse_session_reply(VECTORS["session_reply"])
+    appointment, assignment = outcomes[7]
     assert (token, appointment) == (b"\x66" * 16, Appointment(90_000, 5000, 40_000, "a", b"\x88"))
-    assert parse_session_reply(VECTORS["session_reply"]) == (token, 9, {7: (appointment, assignment)})
+    assert (grant_position, list(outcomes)) == (9, [7])
     assert vars(assignment) == {
         "ticket": b"\x55" * 16,
         "time_ms": TIME_MS - 60_000,
@@ -112,10 +123,13 @@ def test_signatures_verify_only_for_their_message(public_key, name):
 def test_messages_of_another_length_are_rejected():
     for name, parse in {
         "grant": lambda data: SignedPayload(data, b"").parse_write(),
-        "assignment": parse_assignment,
+        "grant_3": lambda data: SignedPayload(data, b"").parse_write(),
+        "session_reply": parse_session_reply,
     }.items():
         vector = VECTORS[name]
         for data in [vector + b"\x00", *(vector[:size] for size in range(len(vector)))]:
+            if (name, len(data)) == ("session_reply", 32):
+                continue  # The header alone is a reply without outcomes.
             with pytest.raises(InvalidDataError):
                 parse(data)
 

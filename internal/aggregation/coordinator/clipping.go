@@ -4,6 +4,7 @@ import (
 	"math"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // measureClippedShare returns nil for a query, for a study from cluster version 1, and
@@ -12,11 +13,14 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 	format, contributorCount := p.aggregate.format, p.aggregate.manifest.GetCardinality()
 	switch {
 	case format.HasClippingIndicator:
-		shift, isComplete := p.collection.sumIndicatorShifts()
+		shift, isComplete := p.collection.sumIndicators(getIndicatorShift)
 		if !isComplete {
 			format.TargetClippedShare = 0
 		}
 		share := format.EstimateClippedShare(p.aggregate.sum, shift, p.aggregate.getDivisor())
+		if magnitude, hasMagnitude := p.collection.sumIndicators(getIndicatorMagnitude); hasMagnitude && p.study.GetUsefulShare() != nil {
+			share = p.measureBothShares(tensor.IndicatorSums{Shift: shift, Magnitude: magnitude})
+		}
 		if estimate := p.aggregate.estimate; estimate != nil {
 			// The share's distance from the neutral one has the relative error of the divisor.
 			share.Margin = math.Hypot(share.Margin, (share.Value-format.GetNeutralClippedShare())*float64(estimate.Margin)/float64(estimate.Value))
@@ -32,14 +36,21 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 	return &fedfencev1.ClippedShare{Value: float64(clippedCount) / float64(contributorCount)}
 }
 
-// sumIndicatorShifts returns 0 and false if an aggregator of 1f132b5 has answered. Whether that one has
-// contributors must not matter, because the margin would reveal it. A reply without a process ID is empty.
-func (c *collection) sumIndicatorShifts() (shift int64, isComplete bool) {
+func getIndicatorShift(r *fedfencev1.CollectResponse) *int64     { return r.IndicatorShift }
+func getIndicatorMagnitude(r *fedfencev1.CollectResponse) *int64 { return r.IndicatorMagnitude }
+
+// sumIndicators returns 0 and false if an aggregator of a release without the field has answered. Whether that one
+// has contributors must not matter, because the margin would reveal it. A reply without a process ID is empty.
+func (c *collection) sumIndicators(getField func(*fedfencev1.CollectResponse) *int64) (total int64, isComplete bool) {
 	for _, p := range c.partials {
-		if p.response.GetProcessId() != 0 && p.response.IndicatorShift == nil {
+		if p.response.GetProcessId() == 0 {
+			continue
+		}
+		value := getField(p.response)
+		if value == nil {
 			return 0, false
 		}
-		shift += p.response.GetIndicatorShift()
+		total += *value
 	}
-	return shift, true
+	return total, true
 }

@@ -118,7 +118,7 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 }
 
 func (c *collection) getOutcome() roundOutcome {
-	counts, _ := c.countMandates(roaring.New())
+	counts := c.uniteTallies().CountMandates()
 	unfinished, accepted := roaring.New(), roaring.New()
 	var arrivalCounts [10]uint32
 	var arrivalCount uint32
@@ -144,7 +144,7 @@ func (c *collection) getOutcome() roundOutcome {
 
 // updateCohortLimit must be called once for a round, after its end.
 func (p *publication) updateCohortLimit() {
-	outcome, config := p.collection.getOutcome(), p.study.GetConfig()
+	outcome, config := p.collection.getOutcome(), getSizingConfig(p.study)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	previous := p.getCohortLimitLocked(p.study)
@@ -179,7 +179,7 @@ func (c *Coordinator) getCohortLimitLocked(study *fedfencev1.Study) cohortLimit 
 func (c *Coordinator) GetReducedCohortSize(study *fedfencev1.Study) uint32 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	size := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
+	size := c.getCohortLimitLocked(study).getCohortSize(getSizingConfig(study))
 	if study.GetCoordinator() != c.config.Name || study.GetLastRound().GetQuery() != nil || size == study.GetConfig().GetCohortSize() {
 		return 0
 	}

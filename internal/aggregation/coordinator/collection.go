@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -14,15 +13,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (
-	// collectTimeout is the wait for a ready aggregator, before time for its sum is added.
-	collectTimeout = time.Second
-	// silentCollectTimeout is the wait for an aggregator that the ledger leader
-	// no longer hears. It may still hold updates, but most likely it is down.
-	silentCollectTimeout = 100 * time.Millisecond
 	// timeoutPerParameter allows for copying and packing a sum on a busy machine.
 	timeoutPerParameter = 200 * time.Nanosecond
 	// subtractionTimeoutPerParameter allows for an update that is read from disk at 200 MB/s.
@@ -37,6 +32,8 @@ type partialAggregate struct {
 	peer                                      view.Peer
 	response                                  *fedfencev1.CollectResponse
 	contributors, accepted, excluded, clipped *roaring.Bitmap
+	// copies are the mandates that the aggregator could adopt.
+	copies *roaring.Bitmap
 	// summands are the replies whose sums add up to that of contributors: a whole one, and then differences.
 	summands []*fedfencev1.CollectResponse
 }
@@ -49,7 +46,7 @@ func parsePartial(previous partialAggregate, response *fedfencev1.CollectRespons
 		return bitmap
 	}
 	p := partialAggregate{
-		peer: previous.peer, response: response, contributors: parse(response.GetContributors()),
+		peer: previous.peer, response: response, contributors: parse(response.GetContributors()), copies: parse(response.GetCopies()),
 		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()), clipped: parse(response.GetClipped()),
 	}
 	if response.GetIsDifference() {
@@ -65,14 +62,19 @@ func parsePartial(previous partialAggregate, response *fedfencev1.CollectRespons
 type collection struct {
 	environment Environment
 	study       *fedfencev1.Study
-	// partials are sorted by aggregator name. An aggregator that fails to answer is removed.
-	partials []partialAggregate
+	links       *node.LinkHealth
+	// prepareSums, unless nil, runs after a pass that fetched only bitmaps. It may add to uncovered.
+	prepareSums func(context.Context) error
+	// partials are sorted by aggregator name. An aggregator that fails to answer moves to dropped.
+	partials, dropped []partialAggregate
 	// uncovered are the mandates that the ledger or an aggregator found not to cover the round.
 	uncovered *roaring.Bitmap
 	// surplus are accepted mandates that exceed the cohort, as they can after a loss of quota state.
 	surplus *roaring.Bitmap
 	// outliers are the other accepted mandates that are left out, for their statistics.
 	outliers *roaring.Bitmap
+	// failedAdoptions are the mandates that a mirror was asked to adopt, and did not.
+	failedAdoptions *roaring.Bitmap
 	// readyCount is the number of aggregators that were ready at the start.
 	readyCount int
 	// weightCap is that of every sum in partials, or 0.
@@ -81,15 +83,17 @@ type collection struct {
 	deadline time.Time
 	// failedSumNames are the aggregators that reported accepted updates, and then did not deliver a sum.
 	failedSumNames []string
+	// tally caches uniteTallies until the next pass.
+	tally *roundcount.Tally
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
 	c := &collection{
-		environment: environment, study: study, readyCount: len(presence.ListReady()),
-		uncovered: roaring.New(), surplus: roaring.New(), outliers: roaring.New(),
+		environment: environment, study: study, links: new(node.LinkHealth), readyCount: len(presence.ListReady()),
+		uncovered: roaring.New(), surplus: roaring.New(), outliers: roaring.New(), failedAdoptions: roaring.New(),
 	}
 	for _, peer := range presence.Aggregators {
-		c.partials = append(c.partials, partialAggregate{peer: peer, accepted: roaring.New()})
+		c.partials = append(c.partials, partialAggregate{peer: peer, accepted: roaring.New(), copies: roaring.New()})
 	}
 	return c
 }
@@ -112,8 +116,13 @@ func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
 	for range maxPassCount + len(c.partials) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
-		if err != nil || bitmapsOnly && !slices.ContainsFunc(c.partials, func(p partialAggregate) bool { return !p.accepted.IsEmpty() }) {
+		if err != nil || bitmapsOnly && c.uniteAccepted().IsEmpty() && c.findOrphans().IsEmpty() {
 			return err
+		}
+		if bitmapsOnly && c.prepareSums != nil {
+			if err := c.prepareSums(ctx); err != nil {
+				return err
+			}
 		}
 		isLimited := c.limitContributors()
 		if hasOtherOutliers := c.updateOutliers(); !bitmapsOnly && stable && !isLimited && !hasOtherOutliers && !c.updateWeightCap() {
@@ -124,13 +133,29 @@ func (c *collection) collectShares(ctx context.Context) error {
 	return errors.New("the aggregators' accepted sets keep changing after the round closed")
 }
 
+// unitePartials returns the union of one bitmap of each partial.
+func unitePartials(partials []partialAggregate, getBitmap func(partialAggregate) *roaring.Bitmap) *roaring.Bitmap {
+	bitmaps := make([]*roaring.Bitmap, len(partials))
+	for i, p := range partials {
+		bitmaps[i] = getBitmap(p)
+	}
+	return consent.UniteBitmaps(bitmaps...)
+}
+
+func (c *collection) uniteAccepted() *roaring.Bitmap {
+	return unitePartials(c.partials, func(p partialAggregate) *roaring.Bitmap { return p.accepted })
+}
+
+// findOrphans returns the mandates whose updates only mirrors can supply, because their aggregator has dropped out or restarted.
+func (c *collection) findOrphans() *roaring.Bitmap {
+	copies := unitePartials(c.partials, func(p partialAggregate) *roaring.Bitmap { return p.copies })
+	return roaring.AndNot(copies, roaring.Or(c.uniteAccepted(), c.failedAdoptions))
+}
+
 // limitContributors adds a uniform sample of the accepted mandates to surplus, so that at most
 // 101% of the cohort size remain, rounded up. It reports whether it added any.
 func (c *collection) limitContributors() bool {
-	remaining := roaring.New()
-	for _, p := range c.partials {
-		remaining.Or(p.accepted)
-	}
+	remaining := c.uniteAccepted()
 	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
 	limit := consent.GetMaxContributorCount(c.study.GetConfig())
 	if remaining.GetCardinality() <= limit {
@@ -146,18 +171,27 @@ func (c *collection) limitContributors() bool {
 
 // runPass replaces all partials. It reports whether the accepted sets from which it
 // derived its requests still hold: they change when an aggregator drops out or restarts.
+// It asks the first mirror of each orphan to adopt it.
 func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
 	calls := make([]CollectCall, len(c.partials))
 	taken := roaring.FastOr(c.uncovered, c.surplus, c.outliers)
+	orphans, adoptions := c.findOrphans(), make([]*roaring.Bitmap, len(c.partials))
+	var names []string
+	for _, p := range c.partials {
+		names = append(names, p.peer.Name)
+	}
 	var remainingTime time.Duration
 	if !c.deadline.IsZero() {
 		remainingTime = c.deadline.Sub(c.environment.ReadClock())
 	}
 	for i, p := range c.partials {
+		adoptions[i] = roaring.And(orphans, p.copies)
+		orphans.AndNot(p.copies)
+		p.accepted.Or(adoptions[i])
 		omitted := roaring.And(taken, p.accepted)
-		timeout := c.getTimeout(p, omitted.GetCardinality(), bitmapsOnly)
+		timeout := c.getTimeout(p, omitted.GetCardinality()+adoptions[i].GetCardinality(), bitmapsOnly)
 		calls[i] = CollectCall{Peer: p.peer, Timeout: timeout, MaxDuration: max(timeout, remainingTime), Request: &fedfencev1.CollectRequest{
-			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
+			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(), Adopted: consent.MarshalBitmap(adoptions[i]), Aggregators: names,
 			Omitted: consent.MarshalBitmap(omitted), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
 		}}
 		if len(p.summands) > 0 {
@@ -176,11 +210,12 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 			if p := c.partials[i]; !p.accepted.IsEmpty() {
 				stable, c.failedSumNames = false, append(c.failedSumNames, p.peer.Name)
 			}
+			c.dropped = append(c.dropped, c.partials[i])
 			continue
 		}
 		// Only the first release sends no process ID. It ignores a round's query, so its devices have trained instead.
 		if response.GetProcessId() == 0 && c.study.GetLastRound().GetQuery() != nil {
-			response = new(fedfencev1.CollectResponse)
+			response = &fedfencev1.CollectResponse{Tally: response.GetTally()}
 		}
 		p, err := parsePartial(c.partials[i], response)
 		if err != nil {
@@ -188,16 +223,18 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 		}
 		stable = stable && p.accepted.Equals(c.partials[i].accepted)
 		c.uncovered.Or(p.excluded)
+		c.failedAdoptions.Or(roaring.AndNot(adoptions[i], p.accepted))
 		partials = append(partials, p)
 	}
-	c.partials = partials
-	return stable || len(calls) == 1, nil
+	c.partials, c.tally = partials, nil
+	return (stable || len(calls) == 1) && c.findOrphans().IsEmpty(), nil
 }
 
 func (c *collection) getTimeout(p partialAggregate, subtractedCount uint64, bitmapsOnly bool) time.Duration {
-	timeout := collectTimeout
+	timeouts := c.links.GetTimeouts(p.peer.Name)
+	timeout := timeouts.GetCollectTimeout()
 	if !p.peer.IsReady() && p.response == nil {
-		timeout = silentCollectTimeout
+		timeout = timeouts.GetSilentCollectTimeout()
 	}
 	// A ready aggregator sends even its bitmaps only after the subtraction that is in progress.
 	if bitmapsOnly && !p.peer.IsReady() {
@@ -211,15 +248,4 @@ func (c *collection) getTimeout(p partialAggregate, subtractedCount uint64, bitm
 	// A payload has 2 bytes for each value of the sum, which has several for a statistic.
 	valueCount := tensor.NewRoundFormat(c.study).GetPayloadSize() / 2
 	return timeout + time.Duration(valueCount)*(timeoutPerParameter+time.Duration(subtractedCount)*subtractionTimeoutPerParameter)
-}
-
-// countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.
-func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundCounts, *roaring.Bitmap) {
-	tally := roundcount.NewTally()
-	for _, p := range c.partials {
-		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
-	}
-	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, roaring.Or(manifest, c.surplus))
-	counts.Excluded, counts.Outliers = uint32(excluded.GetCardinality()), uint32(c.outliers.GetCardinality())
-	return counts, roaring.AndNot(excluded, c.outliers)
 }

@@ -12,17 +12,21 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 // CollectCall is one request of Environment.CollectShares.
@@ -58,15 +62,20 @@ type Environment interface {
 // Config holds the parameters of New.
 type Config struct {
 	// Name is the name of this aggregator.
-	Name        string
-	View        *view.View
+	Name, Site string
+	View       *view.View
+	// PlanRound returns the plan of a round that opens at timeMs.
+	PlanRound func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan
+	// Links is the process's table. It defaults to an empty one.
+	Links       *node.LinkHealth
 	Environment Environment
 	Logger      *slog.Logger
 }
 
 // Coordinator is one aggregator's coordinator role for all studies. It is safe for concurrent use.
 type Coordinator struct {
-	config Config
+	config                          Config
+	lostUpdateCount, lostShareCount atomic.Uint64
 
 	mu sync.Mutex
 	// declineUntil is the end of a resignation.
@@ -75,8 +84,6 @@ type Coordinator struct {
 	quotas       map[uint32]*quota
 	// declineEndTimes has the ends of the resignations from single studies.
 	declineEndTimes map[uint32]time.Time
-	reachability    reachability
-	sumFailures     map[sumSource]sumFailure
 	// stagingDeadlines has, by study, the time from which a staging in progress declines the study.
 	stagingDeadlines map[uint32]time.Time
 	cohortLimits     map[uint32]cohortLimit
@@ -84,9 +91,10 @@ type Coordinator struct {
 
 // New returns a coordinator that holds no epoch yet.
 func New(config Config) *Coordinator {
+	config.Links = cmp.Or(config.Links, new(node.LinkHealth))
 	return &Coordinator{
 		config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time),
-		sumFailures: make(map[sumSource]sumFailure), stagingDeadlines: make(map[uint32]time.Time), cohortLimits: make(map[uint32]cohortLimit),
+		stagingDeadlines: make(map[uint32]time.Time), cohortLimits: make(map[uint32]cohortLimit),
 	}
 }
 
@@ -102,12 +110,22 @@ type Driver struct {
 	failedAt time.Time
 	// localFailureTime is the start of the first step in a series that ended with a localError.
 	localFailureTime time.Time
+	// lateLoss is the latest round in which this driver found a loss after the round had become late, and when it first did.
+	lateLoss struct {
+		round uint64
+		time  time.Time
+	}
 	// lateStagingCount counts the consecutive stagings that exceeded their deadlines.
 	lateStagingCount int
+	// firstAttemptTime is the duration of the first attempt in the last round that had one.
+	firstAttemptTime time.Duration
 	// acquiredRound is the next round's number at the last acquisition.
 	acquiredRound uint64
-	isIdle        bool
-	noise         roundNoise
+	// acquiredAt is the time of that acquisition. The next one waits for a later heartbeat, or two
+	// aggregators whose presences differ would replace each other as fast as the ledger commits.
+	acquiredAt time.Time
+	isIdle     bool
+	noise      roundNoise
 }
 
 // IsIdle reports whether the last RunStep can be followed up only by a change of the study or of the candidates for coordination.
@@ -139,20 +157,20 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	case !NeedsCoordinator(study, timeMs):
 		d.isIdle = true
 	case study.GetCoordinator() != d.config.Name:
-		if d.isIdle = !d.shouldAcquire(study, roundIsOpen); d.isIdle {
+		if d.isIdle = !d.shouldAcquire(study, roundIsOpen); d.isIdle || !v.GetConfirmedAt().After(d.acquiredAt) {
 			break
 		}
 		if err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
 			AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: d.studyID, CurrentEpoch: study.GetEpoch()},
 		}}); err == nil {
-			d.acquiredRound = round.GetNumber() + 1
+			d.acquiredRound, d.acquiredAt = round.GetNumber()+1, d.config.Environment.ReadClock()
 		}
-	case !roundIsOpen && timeMs < consent.GetEarliestOpenTime(study):
-		return convertWait(consent.GetEarliestOpenTime(study) - timeMs)
+	case !roundIsOpen && timeMs < schedule.GetNextOpenTime(study):
+		return convertWait(schedule.GetNextOpenTime(study) - timeMs)
 	case !roundIsOpen:
 		d.startQuota(study, round.GetNumber()+1)
 		err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{
-			OpenRound: &fedfencev1.OpenRound{StudyId: d.studyID, Epoch: study.GetEpoch(), Round: round.GetNumber() + 1},
+			OpenRound: &fedfencev1.OpenRound{StudyId: d.studyID, Epoch: study.GetEpoch(), Round: round.GetNumber() + 1, Plan: d.planRound(study, timeMs)},
 		}})
 	case timeMs < round.GetCloseTimeMs():
 		if err = d.prepareNoise(study); err == nil {

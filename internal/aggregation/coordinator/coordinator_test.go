@@ -12,7 +12,7 @@ import (
 )
 
 func TestRoundAfterARollbackWaitsForItsAppointments(t *testing.T) {
-	for durationMs, expected := range map[uint32]time.Duration{10_000: 9 * time.Second, 2_000: 2 * time.Second} {
+	for durationMs, expected := range map[uint32]time.Duration{10_000: 9900 * time.Millisecond, 2_000: 2 * time.Second} {
 		e, v := &stormEnvironment{t: t}, view.New()
 		require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64(1)), Studies: []*fedfencev1.Study{{
 			Id: 1, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE, Coordinator: "only", Config: &fedfencev1.RoundConfig{DurationMs: durationMs},

@@ -33,8 +33,13 @@ func (d *Driver) prepareNoise(study *fedfencev1.Study) error {
 	if err != nil {
 		return localError{fmt.Errorf("draw noise seed: %w", err)}
 	}
-	d.noise = roundNoise{round, format.Charge, seed, privacy.SampleNoise(seed, format.Charge, format.ParameterCount)}
+	d.noise = sampleRoundNoise(round, format, seed)
 	return nil
+}
+
+func sampleRoundNoise(round uint64, format tensor.UpdateFormat, seed privacy.Seed) roundNoise {
+	// The last value is for the count of useful updates.
+	return roundNoise{round, format.Charge, seed, privacy.SampleNoise(seed, format.Charge, format.ParameterCount+1)}
 }
 
 func (d *Driver) discardNoise() {

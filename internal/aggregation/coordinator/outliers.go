@@ -13,7 +13,7 @@ import (
 )
 
 // Without privacy, no fixed bound fits statistics such as a running variance, so the round's own updates set it.
-// An update is an outlier only if it exceeds both limits. See journal/clipping.md.
+// An update is an outlier only if it exceeds both limits. See journal/decisions/clipping.md.
 const (
 	// maxMagnitudeRatio limits the magnitude of a StatisticChange, and the record count of an answer, in multiples of the round's median.
 	maxMagnitudeRatio = 64

@@ -4,48 +4,18 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
-	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// resignationTime is how long a coordinator declines to coordinate after most ready aggregators
-	// did not answer a collection. The probes report a lasting fault well before its end.
-	resignationTime = 15 * time.Second
-	// stepFailureTimeout is how long a coordinator repeats a failing step before it declines the study.
-	stepFailureTimeout = 3 * time.Second
-	// It declines the study for declinedRoundCount rounds, and at least minDeclineTime.
-	declinedRoundCount, minDeclineTime = 4, time.Minute
-)
-
-// hasEarlierRelease reports whether coordinators must be chosen as earlier releases do: by the study's ID modulo the number
-// of aggregators that do not decline coordination. Two aggregators that chose each other would leave a study without any.
-func hasEarlierRelease(presence view.Presence) bool {
-	return slices.ContainsFunc(presence.ListReady(), view.Peer.RunsEarlierRelease)
-}
-
-// listCandidates returns the sorted names of the ready aggregators that can best coordinate a study: those that decline
-// least, and among them those that reach the most others. Training with some of the updates is better than none.
-func listCandidates(presence view.Presence, studyID uint32) (names []string) {
-	ready, lowestPenalty := presence.ListReady(), math.MaxInt
-	isMixed := hasEarlierRelease(presence)
+// listCandidates returns the sorted names of the ready aggregators with the lowest penalty.
+func listCandidates(ready []view.Peer, getPenalty func(view.Peer) int) (names []string) {
+	lowestPenalty := math.MaxInt
 	for _, peer := range ready {
-		penalty := countFaultyLinks(peer, ready)
-		if slices.Contains(peer.DeclinedStudyIDs, studyID) {
-			penalty += len(ready)
-		}
-		if isMixed {
-			penalty = 0
-		}
-		if peer.DeclinesCoordination {
-			penalty += 2 * len(ready)
-		}
+		penalty := getPenalty(peer)
 		if penalty < lowestPenalty {
 			names, lowestPenalty = nil, penalty
 		}
@@ -54,6 +24,47 @@ func listCandidates(presence view.Presence, studyID uint32) (names []string) {
 		}
 	}
 	return names
+}
+
+// listIfLinksAreFaulty returns ready, or nil if all links are healthy, which saves the comparison of all pairs.
+func listIfLinksAreFaulty(ready []view.Peer) []view.Peer {
+	if !slices.ContainsFunc(ready, view.Peer.ReportsFaultyLinks) {
+		return nil
+	}
+	return ready
+}
+
+// listAbleCandidates returns those that decline least, and among them those that reach the most others. Training with some of the updates is better than none.
+func listAbleCandidates(ready []view.Peer, studyID uint32) []string {
+	linked := listIfLinksAreFaulty(ready)
+	return listCandidates(ready, func(peer view.Peer) (penalty int) {
+		for _, other := range linked {
+			if peer.IsCutOffFrom(other) {
+				penalty++
+			}
+		}
+		if slices.Contains(peer.DeclinedStudyIDs, studyID) {
+			penalty += len(ready)
+		}
+		if peer.DeclinesCoordination {
+			penalty += 2 * len(ready)
+		}
+		return penalty
+	})
+}
+
+// listBestCandidates returns those of ableNames with the fewest slow links, and among them those in the leader's site.
+func listBestCandidates(ready []view.Peer, ableNames []string, leaderSite string) []string {
+	linked := listIfLinksAreFaulty(ready)
+	return listCandidates(ready, func(peer view.Peer) int {
+		switch {
+		case !slices.Contains(ableNames, peer.Name):
+			return math.MaxInt - 1
+		case peer.Site != leaderSite:
+			return 2*countFaultyLinks(peer, linked) + 1
+		}
+		return 2 * countFaultyLinks(peer, linked)
+	})
 }
 
 // countFaultyLinks attributes a slow link to its sender, and also to its receiver if that reports most ready aggregators.
@@ -74,10 +85,7 @@ func countFaultyLinks(peer view.Peer, ready []view.Peer) int {
 }
 
 // chooseCoordinator uses rendezvous hashing, so a candidate that leaves or returns moves only its own studies.
-func chooseCoordinator(presence view.Presence, studyID uint32, candidates []string) string {
-	if hasEarlierRelease(presence) {
-		return candidates[int(studyID)%len(candidates)]
-	}
+func chooseCoordinator(studyID uint32, candidates []string) string {
 	computeScore := func(name string) []byte {
 		return new(sha256.Sum256(binary.BigEndian.AppendUint32([]byte(name), studyID)))[:]
 	}
@@ -85,85 +93,17 @@ func chooseCoordinator(presence view.Presence, studyID uint32, candidates []stri
 }
 
 // shouldAcquire reports whether this aggregator should take the study from its coordinator.
-// A study moves at once if its coordinator is no candidate, and otherwise only between rounds.
+// A study moves at once if its coordinator is silent, cut off or declines. Slowness and distance move it only between rounds.
 // Presence comes from the ledger leader, so two aggregators that cannot reach
 // each other still agree on who coordinates.
 func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
 	presence := d.config.View.GetPresence()
-	candidates := listCandidates(presence, study.GetId())
+	ready := presence.ListReady()
+	ableNames := listAbleCandidates(ready, study.GetId())
 	_, isKnown := presence.FindAggregator(study.GetCoordinator())
-	isVacant := (isKnown || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
-	// An aggregator that chooses differently, as one of an earlier release does, must not keep a round from opening.
+	isVacant := (isKnown || presence.Complete) && !slices.Contains(ableNames, study.GetCoordinator())
+	// An aggregator whose presence differs must not keep a round from opening.
 	mayMove := !roundIsOpen && d.acquiredRound <= study.GetLastRound().GetNumber()
-	return (isVacant || mayMove) && len(candidates) > 0 && chooseCoordinator(presence, study.GetId(), candidates) == d.config.Name
-}
-
-// suspendCoordination declines coordination for resignationTime.
-func (c *Coordinator) suspendCoordination() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.declineUntil = c.config.Environment.ReadClock().Add(resignationTime)
-}
-
-// HasSuccessor reports whether another ready aggregator is eligible to coordinate.
-func (c *Coordinator) HasSuccessor() bool {
-	return slices.ContainsFunc(c.config.View.GetPresence().ListReady(), func(peer view.Peer) bool {
-		return peer.Name != c.config.Name && !peer.DeclinesCoordination
-	})
-}
-
-// DisableCoordination declines coordination for good. The coordinator keeps driving each of
-// its studies until another aggregator acquires it.
-func (c *Coordinator) DisableCoordination() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.retired = true
-}
-
-// localError is the failure of a step that may succeed on another aggregator.
-type localError struct{ error }
-
-// getDeclineTime returns the time of declinedRoundCount rounds that each end after delay, and at least minDeclineTime.
-func getDeclineTime(study *fedfencev1.Study, delay time.Duration) time.Duration {
-	return max(declinedRoundCount*(time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond+delay), minDeclineTime)
-}
-
-// recordLocalFailure declines the study once steps have failed repeatedly for stepFailureTimeout.
-func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time) {
-	if d.localFailureTime.IsZero() {
-		d.localFailureTime = startTime
-	} else if d.config.Environment.ReadClock().Sub(d.localFailureTime) >= stepFailureTimeout {
-		d.declineStudy(study)
-	}
-}
-
-func (d *Driver) declineStudy(study *fedfencev1.Study) {
-	now := d.config.Environment.ReadClock()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.declineEndTimes[d.studyID] = now.Add(getDeclineTime(study, 0))
-}
-
-// NewPresence returns the coordinator's part of the aggregator's next heartbeat.
-func (c *Coordinator) NewPresence() *fedfencev1.AggregatorPresence {
-	now := c.config.Environment.ReadClock()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.declineEndTimes, func(_ uint32, endTime time.Time) bool { return now.After(endTime) })
-	for studyID, deadline := range c.stagingDeadlines {
-		if now.After(deadline) {
-			c.declineEndTimes[studyID] = now
-		}
-	}
-	presence := &fedfencev1.AggregatorPresence{
-		Name: c.config.Name, Encodings: uint32(protocol.AllEncodings), DeclinesCoordination: c.retired || now.Before(c.declineUntil) || c.lacksStagingMajorityLocked(),
-		UnreachablePeers: c.listUnreachablePeersLocked(), SlowPeers: c.listSlowPeersLocked(now), DeclinedStudyIds: slices.Sorted(maps.Keys(c.declineEndTimes)),
-	}
-	// An earlier release ignores reported links, and would keep accepting updates that this aggregator cannot collect.
-	for _, name := range slices.Concat(presence.GetUnreachablePeers(), presence.GetSlowPeers()) {
-		if peer, isKnown := c.config.View.GetPresence().FindAggregator(name); isKnown && peer.IsReady() && peer.RunsEarlierRelease() {
-			presence.DeclinesCoordination = true
-		}
-	}
-	return presence
+	return (isVacant || mayMove) && len(ready) > 0 &&
+		chooseCoordinator(study.GetId(), listBestCandidates(ready, ableNames, presence.LeaderSite)) == d.config.Name
 }

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -57,34 +57,35 @@ func TestStudyIsTakenFromAReadyCoordinatorOncePerRound(t *testing.T) {
 	require.True(t, driver.shouldAcquire(study, false))
 }
 
-func TestAggregatorsOfMixedReleasesAgreeOnEachCoordinator(t *testing.T) {
-	v := view.New()
-	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{LeaderTenureMs: 5000, Aggregators: []*fedfencev1.AggregatorPresence{
-		{Name: "current", Encodings: 1, DeclinedStudyIds: []uint32{2}}, {Name: "draining", DeclinesCoordination: true}, {Name: "released"},
-	}}, time.Now(), time.Now())
-	for id := range uint32(20) {
-		// Earlier releases choose candidates[id % len(candidates)], so "released" acquires exactly the odd IDs.
-		require.Equal(t, id%2 == 0, New(Config{Name: "current", View: v}).NewDriver(id).shouldAcquire(&fedfencev1.Study{Id: id}, false), id)
-	}
+// acquisitionEnvironment accepts and counts commands.
+type acquisitionEnvironment struct {
+	Environment
+	now          time.Time
+	commandCount int
 }
 
-func TestAggregatorCutOffFromAnEarlierReleaseDeclinesCoordination(t *testing.T) {
-	e, v := new(stormEnvironment), view.New()
-	c := New(Config{Name: "self", View: v, Environment: e, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64)}))
-	declinesAfterProbes := func(failedNames ...string) bool {
-		for range 2 * resignationTime / ProbeInterval {
-			e.now += ProbeInterval
-			v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{
-				{Name: "self", Encodings: 1}, {Name: "current", Encodings: 1}, {Name: "released"},
-			}}, e.ReadClock(), e.ReadClock())
-			c.RecordProbes(e.ReadClock(), failedNames)
+func (e *acquisitionEnvironment) ReadClock() time.Time { return e.now }
+
+func (e *acquisitionEnvironment) CommitCommand(context.Context, *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+	e.commandCount++
+	return &fedfencev1.CommitResponse{}, nil
+}
+
+// The view keeps "other" as the coordinator, as if that aggregator reversed each acquisition because its presence differs.
+func TestStudyIsAcquiredAtMostOncePerHeartbeat(t *testing.T) {
+	e, v := &acquisitionEnvironment{now: time.Unix(1, 0)}, view.New()
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64(1)), Studies: []*fedfencev1.Study{{
+		Id: 1, Coordinator: "other", LastRound: &fedfencev1.Round{Number: 1, State: fedfencev1.RoundState_ROUND_STATE_OPEN},
+	}}}))
+	heartbeat := &fedfencev1.HeartbeatResponse{LeaderTenureMs: 5000, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "self"}}}
+	driver := New(Config{Name: "self", View: v, Environment: e}).NewDriver(1)
+	for heartbeatCount := 1; heartbeatCount <= 2; heartbeatCount++ {
+		e.now = e.now.Add(view.HeartbeatInterval)
+		v.ConfirmFreshness(heartbeat, e.now, e.now)
+		for range 3 {
+			driver.RunStep(t.Context())
 		}
-		return c.NewPresence().GetDeclinesCoordination()
+		require.Equal(t, heartbeatCount, e.commandCount)
+		require.False(t, driver.IsIdle(), "the next heartbeat must wake the driver")
 	}
-	require.False(t, declinesAfterProbes("current"))
-	require.True(t, declinesAfterProbes("released"))
-	require.False(t, declinesAfterProbes())
-	c.sumFailures[sumSource{1, "released"}] = sumFailure{backoffEndTime: e.ReadClock().Add(time.Hour)}
-	require.True(t, declinesAfterProbes())
 }

@@ -30,12 +30,7 @@ const (
 	minRejectionTimeout, rejectionTimeoutFactor = 8 * time.Second, 4
 	// minAttemptCount attempts are made even past the publication deadline.
 	minAttemptCount = 8
-	minHoldTimeout  = 50 * time.Millisecond
-	maxHoldTimeout  = consent.MaxHoldTimeoutMs * time.Millisecond
 )
-
-// HoldRenewalInterval lets each held write wait for about nine tenths of the longest hold.
-const HoldRenewalInterval = maxHoldTimeout / 10
 
 // publication is one run at ending a closed round.
 //
@@ -56,6 +51,11 @@ type publication struct {
 	parent       *tensor.Parent
 	aggregate    *aggregate
 	attemptCount uint32
+	// counts are those of the last collection, or nil.
+	counts *fedfencev1.RoundCounts
+	// turnUpdate is nil before the first attempt. It gives a turn to the holders of turnMandates.
+	turnUpdate   *fedfencev1.TurnUpdate
+	turnMandates *roaring.Bitmap
 	// stopHoldRenewal is never nil, and may be called repeatedly.
 	stopHoldRenewal func()
 	// holders have staged the last candidate, and the summands of its derivation.
@@ -77,8 +77,9 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence().RestrictToCoordinator(d.config.Name)),
 	}
 	if p.isOverdue() {
-		return p.abortRound(ctx, consent.ReasonDeadlineMissed, nil)
+		return p.abortRound(ctx, consent.ReasonDeadlineMissed)
 	}
+	p.collection.links, p.collection.prepareSums = d.config.Links, p.holdFirstAttempt
 	p.collection.deadline = d.config.Environment.ReadClock().Add(time.Duration(p.getRemainingMs()-publicationReserveMs) * time.Millisecond)
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
@@ -97,6 +98,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		return err
 	}
 	p.updateCohortLimit()
+	p.reportLoss()
 	return nil
 }
 
@@ -108,6 +110,9 @@ func (p *publication) repeatAttempts(ctx context.Context) error {
 		p.stopHoldRenewal()
 		attemptTime := p.config.Environment.ReadClock().Sub(startedAt)
 		p.config.Logger.Debug("publication attempt ended", "study_id", p.studyID, "round", p.round.GetNumber(), "duration", attemptTime, "error", err)
+		if manifest != nil && p.attemptCount == 1 {
+			p.firstAttemptTime = attemptTime
+		}
 		var rejection rejectionError
 		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
 			p.attemptCount == maxAttemptCount || p.attemptCount >= minAttemptCount && p.isOverdue() {
@@ -163,23 +168,22 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	if err := result.replacePartials(p.collection.partials); err != nil {
 		return nil, err
 	}
-	counts, excluded := p.collection.countMandates(result.manifest)
-	counts.Expired = p.countExpired(excluded)
-	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
-		reason := fmt.Sprintf(consent.ReasonTooFewFormat, count, minimum)
+	counts := p.countMandates(result.manifest)
+	if p.counts = counts; hasLoss(counts) && len(p.collection.dropped) > 0 && p.canAwaitShares() {
+		return nil, fmt.Errorf("awaiting %d aggregators that did not answer, and that no mirror replaces", len(p.collection.dropped))
+	}
+	if reason := checkThreshold(p.study, result.manifest.GetCardinality()); reason != "" {
 		if counts.GetOutliers() > 0 {
 			reason += fmt.Sprintf(", without %d whose statistics are outliers", counts.GetOutliers())
 		}
 		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
 			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
 		}
-		return nil, p.abortRound(ctx, reason, counts)
+		return nil, p.abortRound(ctx, reason)
 	}
-	result.estimate = p.estimateContributors()
-	adam := tensor.DecayFedAdam(p.study.GetConfig().GetFedAdam(), p.round.GetParentVersion())
-	model, err := p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.getDivisor(), result.format, adam)
+	model, err := p.computeModel()
 	if err != nil {
-		return nil, p.abortRound(ctx, err.Error(), counts)
+		return nil, p.abortRound(ctx, err.Error())
 	}
 	modelHash := sha256.Sum256(model)
 	holders, err := p.stageModel(ctx, model, modelHash[:])
@@ -188,16 +192,23 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	}
 	p.stopHoldRenewal() // A renewal after Publish would delay writes for nothing.
 	p.attemptCount++
-	counts.PublishAttempts = p.attemptCount
 	clippedShare := p.measureClippedShare()
 	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
 		ModelHash: modelHash[:], ModelHolders: holders,
-		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
+		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: p.getLedgerCounts(),
 		Charge: p.noise.charge, MaxScaleExponent: p.study.GetConfig().GetMaxScaleExponent(),
 		QueryPosition: p.round.GetQuery().GetPosition(), WeightCap: p.collection.weightCap, ContributorEstimate: result.estimate,
+		Arrivals: p.countArrivals(), TurnUpdate: p.newTurnUpdate(),
 		ClippedShare: clippedShare, NextClipNorm: tensor.AdaptClipNorm(p.study.GetConfig(), clippedShare),
 	}}})
+}
+
+// computeModel returns the version for p.aggregate, and sets its estimate.
+func (p *publication) computeModel() ([]byte, error) {
+	result, adam := p.aggregate, tensor.DecayFedAdam(p.study.GetConfig().GetFedAdam(), p.round.GetParentVersion())
+	result.estimate = p.estimateContributors()
+	return p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.getDivisor(), result.format, adam)
 }
 
 // countExpired counts the excluded mandates that the view has as active, and that expire at the latest during a hold.
@@ -205,31 +216,9 @@ func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
 	countUncovered := func(timeMs int64) uint64 {
 		return p.config.View.FindUncovered(p.studyID, excluded, consent.ConvertRoundFromProto(p.round), timeMs).GetCardinality()
 	}
-	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + maxHoldTimeout.Milliseconds())
+	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + p.getMaxHoldTimeout().Milliseconds())
 	// The view may apply a revocation between the two reads.
 	return uint32(uncoveredCount - min(countUncovered(0), uncoveredCount))
-}
-
-// requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
-// After a retry that outlasted the longest hold, it renews the hold. A held write keeps its deadline,
-// so the attempt is then rejected only for a revocation that has arrived about a second before Publish.
-func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
-	timeout := min(minHoldTimeout<<(p.attemptCount-1)+2*attemptTime, maxHoldTimeout)
-	request := &fedfencev1.HoldRequest{
-		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
-		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
-	}
-	response, err := p.config.Environment.RequestHold(ctx, request)
-	if err != nil {
-		return fmt.Errorf("hold: %w", err)
-	}
-	if response.GetRejection() != nil {
-		return rejectionError{response.GetRejection()}
-	}
-	if p.attemptCount > 1 && attemptTime > maxHoldTimeout {
-		p.stopHoldRenewal = p.config.Environment.RenewHold(ctx, request)
-	}
-	return p.addUncoveredMandates(response.GetUncovered())
 }
 
 func (p *publication) addUncoveredMandates(data []byte) error {
@@ -241,12 +230,9 @@ func (p *publication) addUncoveredMandates(data []byte) error {
 	return nil
 }
 
-func (p *publication) abortRound(ctx context.Context, reason string, counts *fedfencev1.RoundCounts) error {
+func (p *publication) abortRound(ctx context.Context, reason string) error {
 	p.config.Logger.Info("aborting round", "study_id", p.studyID, "round", p.round.GetNumber(), "reason", reason)
-	if counts != nil {
-		counts.PublishAttempts = p.attemptCount
-	}
 	return p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{
-		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), Reason: reason, Counts: counts,
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), Reason: reason, Counts: p.getLedgerCounts(), Arrivals: p.countArrivals(), TurnUpdate: p.newTurnUpdate(),
 	}}})
 }

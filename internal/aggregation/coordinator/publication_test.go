@@ -90,7 +90,7 @@ func (e *stormEnvironment) StageModel(_ context.Context, request *fedfencev1.Sta
 }
 
 func (e *stormEnvironment) RequestHold(_ context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
-	require.LessOrEqual(e.t, request.GetTimeoutMs(), uint32(consent.MaxHoldTimeoutMs))
+	require.LessOrEqual(e.t, request.GetTimeoutMs(), uint32(1000))
 	e.holdStart, e.holdTimeout = e.now, time.Duration(request.GetTimeoutMs())*time.Millisecond
 	return &fedfencev1.HoldResponse{Uncovered: consent.MarshalBitmap(e.listRevoked())}, nil
 }

@@ -22,9 +22,6 @@ var errUsageUnknown = errors.New("no aggregator has reported the round's earlier
 // inheritTimeout is how long a new coordinator keeps asking for a round's earlier quota before it gives up the cohort.
 const inheritTimeout = 10 * time.Second
 
-// maxUnreportedMs is twice the longest interval between a coordinator's pushes, because a cohort arrives within half of its round.
-const maxUnreportedMs = 1000
-
 // maxRepeatedRecountCount bounds the recounts of a round that wait for quota in transit, which may never be used.
 const maxRepeatedRecountCount = 8
 
@@ -62,23 +59,46 @@ func addQuotaMargin(cohortSize uint32) uint32 {
 }
 
 func (c *Coordinator) newQuotaLocked(study *fedfencev1.Study, round uint64, inherited bool) *quota {
-	cohortSize := c.getCohortLimitLocked(study).getCohortSize(study.GetConfig())
+	cohortSize := c.getCohortLimitLocked(study).getCohortSize(getSizingConfig(study))
 	return &quota{epoch: study.GetEpoch(), round: round, cohortSize: addQuotaMargin(cohortSize), inherited: inherited, shares: make(map[uint64]share)}
 }
 
-// startQuota records that this coordinator is about to open the round, so no one has quota for it.
+// matchesRound reports whether q, which may be nil, is the quota of round in the study's epoch.
+func (q *quota) matchesRound(study *fedfencev1.Study, round uint64) bool {
+	return q != nil && q.epoch == study.GetEpoch() && q.round == round
+}
+
+// startQuota records that this coordinator is about to open the round. No one has quota for it,
+// unless an earlier proposal with an unknown outcome has opened it.
 func (c *Coordinator) startQuota(study *fedfencev1.Study, round uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removeExpiredCohortLimitLocked(study)
-	c.quotas[study.GetId()] = c.newQuotaLocked(study, round, false)
+	q := c.newQuotaLocked(study, round, false)
+	if earlier := c.quotas[study.GetId()]; earlier.matchesRound(study, round) {
+		q.shares = earlier.shares
+	}
+	c.quotas[study.GetId()] = q
+}
+
+// findQuotaLocked returns nil unless round is the study's last one, or the next one and proposed by this coordinator.
+// The caller's view shows that round as open, so a view that lags here must not keep devices from being selected.
+func (c *Coordinator) findQuotaLocked(study *fedfencev1.Study, round uint64) *quota {
+	lastRound, q := study.GetLastRound().GetNumber(), c.quotas[study.GetId()]
+	switch {
+	case round == lastRound:
+		return c.getOpenQuotaLocked(study)
+	case round == lastRound+1 && q.matchesRound(study, round):
+		return q
+	}
+	return nil
 }
 
 // getOpenQuotaLocked returns the quota of the study's last round, which is inherited unless this coordinator opened the round.
 func (c *Coordinator) getOpenQuotaLocked(study *fedfencev1.Study) *quota {
 	round := study.GetLastRound()
 	q := c.quotas[study.GetId()]
-	if q == nil || q.epoch != study.GetEpoch() || q.round != round.GetNumber() {
+	if !q.matchesRound(study, round.GetNumber()) {
 		q = c.newQuotaLocked(study, round.GetNumber(), true)
 		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
 	}
@@ -92,14 +112,14 @@ func (c *Coordinator) getOpenQuotaLocked(study *fedfencev1.Study) *quota {
 // GrantQuota answers an aggregator that has used all of its quota.
 func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	study := c.config.View.GetStudy(request.GetStudyId())
-	if study.GetCoordinator() != c.config.Name || study.GetLastRound().GetNumber() != request.GetRound() {
+	if study.GetCoordinator() != c.config.Name {
 		return nil, ErrNotCoordinating
 	}
 	presence := c.config.View.GetPresence().RestrictToCoordinator(c.config.Name)
 	ready := presence.ListReady()
 	c.mu.Lock()
-	q := c.getOpenQuotaLocked(study)
-	if _, isListed := presence.FindAggregator(c.config.Name); q.inherited && !isListed {
+	q := c.findQuotaLocked(study, request.GetRound())
+	if _, isListed := presence.FindAggregator(c.config.Name); q == nil || q.inherited && !isListed {
 		// The view can precede the first heartbeat's reply. A recount would then ask no aggregator, and find the whole cohort unused.
 		c.mu.Unlock()
 		return nil, ErrNotCoordinating
@@ -111,6 +131,11 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 		return q.newResponse(usage.GetProcessId(), false), nil
 	}
 	q.recordUsage(usage)
+	if q.round != study.GetLastRound().GetNumber() && q.countRemaining() == 0 {
+		// A recount needs the round's coverage, and cohort_full its kind, which the view does not have yet.
+		c.mu.Unlock()
+		return nil, ErrNotCoordinating
+	}
 	if q.needsRecount() {
 		peers := ready
 		if q.inherited {
@@ -118,17 +143,15 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 			peers = presence.Aggregators
 		}
 		c.mu.Unlock()
-		usages := c.config.Environment.ReturnQuota(ctx, peers, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round})
+		usages := c.config.Environment.ReturnQuota(ctx, peers, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round, Epoch: q.epoch})
 		isComplete := len(usages) == len(presence.Aggregators) && !slices.ContainsFunc(usages, (*fedfencev1.QuotaUsage).GetHasLostState)
 		isOversubscribed := c.isOversubscribed(study)
 		c.mu.Lock()
 		if q.inherited {
 			hasLimits := slices.ContainsFunc(usages, func(usage *fedfencev1.QuotaUsage) bool { return len(usage.GetKnownLimits()) > 0 })
-			if !hasLimits && !isComplete && isMajorityIntact(usages, len(presence.Aggregators)) {
-				// The opener reports its limits to every aggregator, so it stopped just after the opening.
-				count := uint32(uint64(q.cohortSize) * maxUnreportedMs / max(uint64(study.GetConfig().GetDurationMs()), maxUnreportedMs*uint64(len(presence.Aggregators))))
-				q.shares[lostProcess], isComplete = share{limit: count, unconfirmed: count}, true
-			} else if isOversubscribed && !hasLimits && len(usages) < len(peers) && c.config.Environment.ReadClock().Sub(q.inheritedAt) < inheritTimeout {
+			// Two aggregators know of each block that is in use, so a round without known limits has none.
+			isComplete = isComplete || isMajorityIntact(usages, len(presence.Aggregators))
+			if !isComplete && isOversubscribed && !hasLimits && len(usages) < len(peers) && c.config.Environment.ReadClock().Sub(q.inheritedAt) < inheritTimeout {
 				c.mu.Unlock()
 				return nil, errUsageUnknown
 			}
@@ -143,7 +166,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 		}
 	}
 	defer c.mu.Unlock()
-	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
+	return q.grantBlock(usage.GetProcessId(), len(ready), request.GetWaitingCount()), nil
 }
 
 // isMajorityIntact reports whether most of aggregatorCount aggregators have answered, and remember the whole round.
@@ -151,16 +174,17 @@ func isMajorityIntact(usages []*fedfencev1.QuotaUsage, aggregatorCount int) bool
 	return 2*len(slices.DeleteFunc(slices.Clone(usages), (*fedfencev1.QuotaUsage).GetHasLostState)) > aggregatorCount
 }
 
-// ListGrantedLimits returns the limits of a round that this aggregator coordinates or did. The list
-// is never empty for such a round, so a successor can tell that no limit is missing.
-func (c *Coordinator) ListGrantedLimits(request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaLimit {
+// GetGrantedQuota returns the limits of a round that this aggregator coordinates or did, and nil for any other.
+// The list is never empty, so a successor can tell that no limit is missing.
+func (c *Coordinator) GetGrantedQuota(studyID uint32, round uint64) *fedfencev1.SavedQuota {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	q := c.quotas[request.GetStudyId()]
-	if q == nil || q.round != request.GetRound() || q.inherited {
+	q := c.quotas[studyID]
+	if q == nil || q.round != round || q.inherited {
 		return nil
 	}
-	return append(q.newResponse(lostProcess, false).GetLimits(), &fedfencev1.QuotaLimit{ProcessId: lostProcess})
+	limits := append(q.newResponse(lostProcess, false).GetLimits(), &fedfencev1.QuotaLimit{ProcessId: lostProcess})
+	return &fedfencev1.SavedQuota{StudyId: studyID, Round: round, Epoch: q.epoch, Limits: limits}
 }
 
 // recordUsage notes that a process has used up, or given back, its quota.
@@ -219,7 +243,7 @@ func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage, isOversubscr
 		s := previous[usage.GetProcessId()]
 		// An aggregator of the first release does not count its returns.
 		if usage.GetReturnCount() > s.returnCount || usage.GetReturnCount() == 0 {
-			// A block that was granted during the call is not in usage, but a device waits for its first unit.
+			// A block that was granted during the call is not in usage, but devices wait for its first units.
 			s = share{limit: max(usage.GetSelectedCount(), s.limit-s.unconfirmed), returnCount: usage.GetReturnCount()}
 		}
 		q.shares[usage.GetProcessId()] = s
@@ -236,24 +260,24 @@ func (q *quota) hasQuotaInTransit(usage *fedfencev1.QuotaUsage) bool {
 	return q.shares[usage.GetProcessId()].limit > usage.GetSelectedCount()
 }
 
-// grantBlock hands out a block that shrinks, down to one, as the quota runs out. While a
+// grantBlock hands out a block that shrinks, down to waitingCount, as the quota runs out. While a
 // recount is needed, the response has neither a block nor cohort_full, so the process asks again.
-func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.RequestQuotaResponse {
+func (q *quota) grantBlock(process uint64, aggregatorCount int, waitingCount uint32) *fedfencev1.RequestQuotaResponse {
 	// maxBlockDivisor bounds the part of a cohort that is lost if all processes crash with their blocks unused.
 	const maxBlockDivisor = 8
 	remaining, count := q.countRemaining(), uint32(max(1, aggregatorCount))
 	if remaining > 0 {
-		block := max(1, min(remaining/(2*count-1), q.cohortSize/(maxBlockDivisor*count)))
-		// The device that caused the request uses the first unit of the block.
+		block := max(1, min(waitingCount, remaining), min(remaining/(2*count-1), q.cohortSize/(maxBlockDivisor*count)))
+		// The waiting devices use the first units of the block.
 		s := q.shares[process]
-		q.shares[process], q.isCounted = share{limit: s.limit + block, unconfirmed: block - 1, returnCount: s.returnCount}, false
+		q.shares[process], q.isCounted = share{limit: s.limit + block, unconfirmed: block - min(block, max(waitingCount, 1)), returnCount: s.returnCount}, false
 	}
 	return q.newResponse(process, remaining == 0 && !q.needsRecount())
 }
 
 func (q *quota) newResponse(process uint64, isFull bool) *fedfencev1.RequestQuotaResponse {
 	s := q.shares[process]
-	response := &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit, CohortFull: isFull, ReturnCount: &s.returnCount}
+	response := &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit, ConfirmedLimit: s.limit - s.unconfirmed, CohortFull: isFull, ReturnCount: &s.returnCount, Epoch: q.epoch}
 	for _, process := range slices.Sorted(maps.Keys(q.shares)) {
 		response.Limits = append(response.Limits, &fedfencev1.QuotaLimit{ProcessId: process, SelectedLimit: q.shares[process].limit})
 	}

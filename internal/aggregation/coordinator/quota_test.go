@@ -97,7 +97,6 @@ func TestRoundFillsIfItsOpenerStopsBeforeItReportsAnyQuota(t *testing.T) {
 	const cohortSize = 160
 	usage := &fedfencev1.QuotaUsage{ProcessId: 2}
 	c := newOversubscribedCoordinator(t, &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": usage, "other": {ProcessId: 3}}}, cohortSize)
-	c.config.View.GetStudy(1).Config.DurationMs = 30_000
 	presences := []*fedfencev1.AggregatorPresence{{Name: "opener", AgeMs: 1500}, {Name: "other"}, {Name: "successor"}}
 	c.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: presences}, time.Unix(1, 0), time.Unix(1, 0))
 	for isFull := false; !isFull; {
@@ -105,7 +104,7 @@ func TestRoundFillsIfItsOpenerStopsBeforeItReportsAnyQuota(t *testing.T) {
 		require.NoError(t, err)
 		usage.SelectedCount, isFull = response.GetSelectedLimit(), response.GetCohortFull()
 	}
-	require.EqualValues(t, cohortSize-cohortSize/30, usage.GetSelectedCount())
+	require.EqualValues(t, cohortSize, usage.GetSelectedCount())
 }
 
 func TestCohortIsNotFullWhileADuplicatesQuotaIsInTransit(t *testing.T) {
@@ -162,4 +161,36 @@ func TestRestartedCoordinatorGrantsNoQuotaBeforeItsFirstHeartbeat(t *testing.T) 
 			require.True(t, response.GetCohortFull())
 		})
 	}
+}
+
+func TestBlockOfASmallCohortHasAUnitForEachWaitingCheckIn(t *testing.T) {
+	const cohortSize = 16
+	for waitingCount, expectedLimit := range map[uint32]uint32{1: 2, 7: 7, 40: cohortSize} {
+		c := newOversubscribedCoordinator(t, new(quotaEnvironment), cohortSize)
+		c.startQuota(c.config.View.GetStudy(1), 1)
+		response, err := c.GrantQuota(t.Context(), &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: &fedfencev1.QuotaUsage{ProcessId: 1}, WaitingCount: waitingCount})
+		require.NoError(t, err)
+		require.Equal(t, expectedLimit, response.GetSelectedLimit())
+	}
+}
+
+func TestCoordinatorGrantsQuotaBeforeItsViewShowsTheRound(t *testing.T) {
+	const cohortSize, nextRound = 160, 2
+	c := newOversubscribedCoordinator(t, new(quotaEnvironment), cohortSize)
+	requestQuota := func(processID uint64) (*fedfencev1.RequestQuotaResponse, error) {
+		usage := &fedfencev1.QuotaUsage{ProcessId: processID}
+		return c.GrantQuota(t.Context(), &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: nextRound, Usage: usage, WaitingCount: cohortSize / 2})
+	}
+	_, err := requestQuota(1)
+	require.ErrorIs(t, err, ErrNotCoordinating, "this coordinator has not proposed the round")
+
+	for _, processID := range []uint64{1, 2} {
+		// The second call repeats a proposal whose outcome is unknown.
+		c.startQuota(c.config.View.GetStudy(1), nextRound)
+		response, err := requestQuota(processID)
+		require.NoError(t, err)
+		require.EqualValues(t, cohortSize/2, response.GetSelectedLimit())
+	}
+	_, err = requestQuota(3)
+	require.ErrorIs(t, err, ErrNotCoordinating, "the cohort is granted, and a recount needs the round in the view")
 }

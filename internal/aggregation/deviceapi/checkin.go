@@ -11,18 +11,8 @@ import (
 const minProxyRequestCount = 64
 
 // newRetryLimiter bounds the check-ins that an overloaded server tells to retry at once.
-// Each retry costs a fifth of a participation: see journal/overload.md.
+// Each retry costs a fifth of a participation: see journal/decisions/overload.md.
 func newRetryLimiter() *rate.Limiter { return rate.NewLimiter(200, 2000) }
-
-func (s *session) receiveCheckIn(buffers *requestBuffers) (round.Reply, *protocol.Refusal) {
-	if refusal := buffers.readPrefix(buffers.unreadSize); refusal != nil {
-		return round.Reply{}, refusal
-	}
-	if refusal := s.screenCheckIn(); refusal != nil {
-		return round.Reply{}, refusal
-	}
-	return s.Handler.CheckIn(s.ctx, buffers.body)
-}
 
 // receiveSessionCheckIn decides the request's upload, if it has one, before its check-in.
 func (s *session) receiveSessionCheckIn(buffers *requestBuffers) (round.Reply, *protocol.Refusal) {
@@ -36,7 +26,7 @@ func (s *session) receiveSessionCheckIn(buffers *requestBuffers) (round.Reply, *
 	}
 	buffers.checkIn = append(buffers.checkIn[:0], buffers.body...)
 	request, _, err := protocol.ParseSessionCheckIn(buffers.checkIn)
-	switch {
+	switch request.ConnectionDevice = s.chain.Owner; {
 	case err != nil:
 		refusal = refuseMalformedRequest(err.Error())
 	case buffers.unreadSize > maxUploadSize:
@@ -62,9 +52,9 @@ func (s *session) screenCheckIn() *protocol.Refusal {
 	case s.conn.HasClientLeft():
 		// Selecting a device that has left would waste a download and a member of the cohort.
 		return refuseInterruptedRequest()
-	case s.servedCount < minProxyRequestCount || !s.conn.IsOverloaded():
-		// Under overload uploads go first, because their downloads are already paid
-		// for. So is most of the cost of a check-in on a device's own connection.
+	case !s.conn.IsOverloaded() || s.servedCount < minProxyRequestCount && (s.servedCount > 0 || !s.conn.IsLate()):
+		// Under overload uploads go first, because their downloads are already paid for. So is most of the cost of a check-in on a
+		// device's own connection. A late one would have been closed without its ticket, so it gets only the next ticket.
 		return nil
 	case s.retryLimiter.Allow():
 		return round.RefuseOverload()

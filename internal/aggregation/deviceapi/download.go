@@ -6,17 +6,41 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 )
 
-// lateDownloadPercent of the time from a selection to the deadline is the most that a download may take without being reported.
-const lateDownloadPercent = 75
+const (
+	// lateDownloadPercent of the time from a selection to the deadline is the most that a download may take without being reported.
+	lateDownloadPercent = 75
+	// maxBufferedReplySize fits in the send buffer of any socket, so that its write does not wait.
+	maxBufferedReplySize = 16 << 10
+)
+
+// beginDownloads precedes the write of reply.
+func (s *session) beginDownloads(reply round.Reply) {
+	if s.downloads = reply.Downloads; reply.GetSize() > maxBufferedReplySize {
+		s.watchDownloads()
+	}
+}
+
+// flushResponse needs no timer for a small response that the kernel sends at once, as it does most.
+func (s *session) flushResponse() error {
+	err := s.conn.Flush()
+	switch {
+	case err != nil || len(s.downloads) == 0:
+	case !s.conn.HasUnsentOutput():
+		s.endDownloads(false)
+	case s.downloadTimers == nil:
+		s.watchDownloads()
+	}
+	return err
+}
 
 // watchDownloads reports the late downloads of a response. It resets the connection if the response
 // is still in transit when all its rounds have closed, because it would take the link from the next rounds.
-func (s *session) watchDownloads(downloads []round.Download) {
-	if s.downloads = downloads; len(downloads) == 0 {
+func (s *session) watchDownloads() {
+	if len(s.downloads) == 0 {
 		return
 	}
 	var remainingTime time.Duration
-	for _, download := range downloads {
+	for _, download := range s.downloads {
 		remainingTime = max(remainingTime, download.RemainingTime)
 		s.downloadTimers = append(s.downloadTimers, time.AfterFunc(download.RemainingTime/100*lateDownloadPercent, func() {
 			if s.conn.HasUnsentOutput() {

@@ -21,7 +21,7 @@ type downloadHandler struct {
 	downloads []round.Download
 }
 
-func (h downloadHandler) CheckIn(context.Context, []byte) (round.Reply, *protocol.Refusal) {
+func (h downloadHandler) CheckInSession(context.Context, *protocol.SessionCheckIn) (round.Reply, *protocol.Refusal) {
 	return round.Reply{Parts: [][]byte{nil, make([]byte, 64<<20)}, Downloads: h.downloads}, nil
 }
 
@@ -33,7 +33,7 @@ func startDownloads(t *testing.T, remainingTimes ...time.Duration) (client conne
 		handler.downloads = append(handler.downloads, round.Download{RemainingTime: remainingTime, ReportLate: func() { lateIndexes <- index }})
 	}
 	client = startServerWithHandler(t, handler, time.Hour, nil)(t)
-	client.sendText(t, formatRequest(protocol.CheckInPath, "body"))
+	client.sendText(t, formatCheckIn(t, 0, ""))
 	_, err := client.reader.Peek(1)
 	require.NoError(t, err)
 	return client, lateIndexes

@@ -11,10 +11,10 @@ import (
 // Handler decides requests. *round.Aggregator implements it.
 type Handler interface {
 	CheckInSession(ctx context.Context, request *protocol.SessionCheckIn) (round.Reply, *protocol.Refusal)
-	CheckIn(ctx context.Context, body []byte) (round.Reply, *protocol.Refusal)
 	ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
-	HandleUpload(body []byte) *protocol.Refusal
 	HandleParsedUpload(header *protocol.Upload, payload *retention.Buffer) *protocol.Refusal
+	VerifySignature(message protocol.SignedMessage) bool
+	IsKnownDevice(device protocol.ID) bool
 }
 
 // route maps a path to the method that reads and decides its request body.
@@ -29,7 +29,6 @@ var routes = []route{
 	{protocol.UploadPath, maxUploadSize, func(s *session, buffers *requestBuffers) (round.Reply, *protocol.Refusal) {
 		return round.Reply{}, s.receiveUpload(buffers)
 	}},
-	{protocol.CheckInPath, maxCheckInSize, (*session).receiveCheckIn},
 }
 
 // findRoute returns nil for an unknown path.

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/tlsmessage"
+	"github.com/vuong-health-commons/fedfence/internal/base/tlspsk"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -13,6 +15,12 @@ var errDeclined = errors.New("the round does not need the device, or the link ha
 // with the first input is ignored, and its check-in gets a refusal instead.
 func (s *session) runHandshake() error {
 	clientHello, err := s.conn.PeekInput()
+	if s.tickets != nil && tlspsk.OffersTicket(clientHello) {
+		if s.DeclinesHandshake != nil {
+			s.DeclinesHandshake(nil, len(clientHello)) // Without a token it only counts the connection.
+		}
+		return s.acceptTicket()
+	}
 	if s.DeclinesHandshake != nil && s.DeclinesHandshake(protocol.FindStandbyToken(clientHello), len(clientHello)) {
 		// This samples the round trip, without which a link that declines every device would seem idle.
 		s.conn.MarkBusy()
@@ -21,16 +29,28 @@ func (s *session) runHandshake() error {
 		s.Metrics.declinedHandshakes.Inc()
 		return errDeclined
 	}
-	if s.tls = netconn.NewTLSServer(s.conn, s.TLS); err == nil {
-		err = s.tls.Handshake()
+	conn := netconn.NewTLSServer(s.conn, s.TLS)
+	if s.tls = conn; err == nil {
+		err = conn.Handshake()
 	}
 	switch {
+	case errors.Is(err, tlsmessage.ErrExchanged):
 	case err != nil:
 		s.Metrics.failedHandshakes.Inc()
-	case s.tls.ConnectionState().DidResume:
+	case conn.ConnectionState().DidResume:
 		s.Metrics.resumedHandshakes.Inc()
 	default:
 		s.Metrics.fullHandshakes.Inc()
+	}
+	return err
+}
+
+// acceptTicket declines no device, because it would lose its chain, and a refusal costs little more.
+func (s *session) acceptTicket() (err error) {
+	if s.tls, s.chain, err = s.tickets.Accept(s.conn); err != nil {
+		s.Metrics.failedHandshakes.Inc()
+	} else {
+		s.Metrics.pskHandshakes.Inc()
 	}
 	return err
 }

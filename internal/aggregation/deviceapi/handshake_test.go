@@ -18,7 +18,7 @@ func TestOnlyDeclinedTokensEndTheHandshakeAndOutcomesAreCounted(t *testing.T) {
 	nodes, registry := nodetest.NewCluster(t, 1, 1), prometheus.NewRegistry()
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
-	address, config := listener.Addr().String(), NewConfig(nodes.Aggregators[0], 0)
+	address, config := listener.Addr().String(), NewConfig(nodes.Aggregators[0], 0, false)
 	config.Handler, config.Metrics, config.AdjustsCoreCount = mockHandler{}, NewMetrics(registry), false
 	config.DeclinesHandshake = func(token []byte, _ int) bool { return string(token) == "surplus" }
 	var server errgroup.Group
@@ -52,5 +52,5 @@ func TestOnlyDeclinedTokensEndTheHandshakeAndOutcomesAreCounted(t *testing.T) {
 	for _, metric := range families[0].GetMetric() {
 		counts[metric.GetLabel()[0].GetValue()] = metric.GetCounter().GetValue()
 	}
-	require.Equal(t, map[string]float64{"full": 1, "resumed": 2, "declined": 1, "failed": 0}, counts)
+	require.Equal(t, map[string]float64{"full": 1, "resumed": 2, "declined": 1, "failed": 0, "psk": 0}, counts)
 }

@@ -15,7 +15,7 @@ func TestShorterIdleTimesAreKeptAtHigherOccupancy(t *testing.T) {
 	} {
 		var header fasthttp.RequestHeader
 		header.Set(protocol.IdleHeader, idleMs)
-		require.True(t, keepsConnection(maxOccupancy-0.001, &header), "idleMs=%q", idleMs)
-		require.False(t, keepsConnection(maxOccupancy+0.001, &header), "idleMs=%q", idleMs)
+		require.True(t, allowsIdleTime(maxOccupancy-0.001, &header), "idleMs=%q", idleMs)
+		require.False(t, allowsIdleTime(maxOccupancy+0.001, &header), "idleMs=%q", idleMs)
 	}
 }

@@ -12,7 +12,7 @@ type Metrics struct {
 	// acceptedRequests has the frequent series of requests, by path.
 	acceptedRequests map[string]prometheus.Counter
 
-	fullHandshakes, resumedHandshakes, declinedHandshakes, failedHandshakes prometheus.Counter
+	fullHandshakes, resumedHandshakes, pskHandshakes, declinedHandshakes, failedHandshakes prometheus.Counter
 }
 
 // NewMetrics registers the counters, so that they are exported before the port is served.
@@ -26,7 +26,7 @@ func NewMetrics(registry prometheus.Registerer) *Metrics {
 	registry.MustRegister(requests, handshakes)
 	m := &Metrics{
 		requests: requests, acceptedRequests: make(map[string]prometheus.Counter),
-		fullHandshakes: handshakes.WithLabelValues("full"), resumedHandshakes: handshakes.WithLabelValues("resumed"),
+		fullHandshakes: handshakes.WithLabelValues("full"), resumedHandshakes: handshakes.WithLabelValues("resumed"), pskHandshakes: handshakes.WithLabelValues("psk"),
 		declinedHandshakes: handshakes.WithLabelValues("declined"), failedHandshakes: handshakes.WithLabelValues("failed"),
 	}
 	for _, r := range routes {

@@ -47,45 +47,36 @@ func connectToOverloadedServer(t *testing.T) connection {
 
 func TestSustainedOverloadRefusesCheckInsWithOverloadedAndThenCohortFull(t *testing.T) {
 	const burstSize, refusalsPerSecond, pipelineDepth = 2000, 200, 500
-	key, err := protocol.GenerateKey(protocol.Ed25519)
-	require.NoError(t, err)
-	sessionCheckIn := protocol.SessionCheckIn{Key: key.PublicKey(), Proof: []byte("0123456789abcdef")}
-	for name, request := range map[string]string{
-		"check-in":         formatRequest(protocol.CheckInPath, shortTaskRequest),
-		"session check-in": formatRequest(protocol.SessionPath, string(sessionCheckIn.Append(nil))),
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, upload := connectToOverloadedServer(t), formatRequest(protocol.UploadPath, "u")
-			sendRequests := func(text string, count int) (codes []protocol.RefusalCode) {
-				c.sendText(t, strings.Repeat(text, count))
-				for range count {
-					code, body := c.receiveResponse(t)
-					if code == protocol.CodeOverloaded {
-						var refusal protocol.Refusal
-						require.NoError(t, json.Unmarshal(body, &refusal))
-						require.InDelta(t, 300, refusal.RetryAfterMs, 200)
-					}
-					codes = append(codes, code)
-				}
-				return codes
+	request := formatCheckIn(t, shortTaskStayMs, "")
+	c, upload := connectToOverloadedServer(t), formatRequest(protocol.UploadPath, "u")
+	sendRequests := func(text string, count int) (codes []protocol.RefusalCode) {
+		c.sendText(t, strings.Repeat(text, count))
+		for range count {
+			code, body := c.receiveResponse(t)
+			if code == protocol.CodeOverloaded {
+				var refusal protocol.Refusal
+				require.NoError(t, json.Unmarshal(body, &refusal))
+				require.InDelta(t, 300, refusal.RetryAfterMs, 200)
 			}
-			sendRequests(upload, minProxyRequestCount-1)
-			require.Empty(t, sendRequests(request, 1)[0], "check-in within the first minProxyRequestCount requests")
-
-			startTime, counts := time.Now(), make(map[protocol.RefusalCode]int)
-			for counts[protocol.CodeCohortFull] == 0 {
-				for _, code := range sendRequests(request, pipelineDepth) {
-					if counts[code]++; code != protocol.CodeOverloaded {
-						require.Equal(t, protocol.CodeCohortFull, code)
-						require.GreaterOrEqual(t, counts[protocol.CodeOverloaded], burstSize)
-					}
-				}
-				require.LessOrEqual(t, counts[protocol.CodeOverloaded], burstSize+int(refusalsPerSecond*time.Since(startTime).Seconds()))
-			}
-			require.Empty(t, sendRequests(upload, 1)[0], "upload during overload")
-
-			time.Sleep(2 * time.Second / refusalsPerSecond) // The limiter gains two tokens.
-			require.Equal(t, protocol.CodeOverloaded, sendRequests(request, 1)[0])
-		})
+			codes = append(codes, code)
+		}
+		return codes
 	}
+	sendRequests(upload, minProxyRequestCount-1)
+	require.Empty(t, sendRequests(request, 1)[0], "check-in within the first minProxyRequestCount requests")
+
+	startTime, counts := time.Now(), make(map[protocol.RefusalCode]int)
+	for counts[protocol.CodeCohortFull] == 0 {
+		for _, code := range sendRequests(request, pipelineDepth) {
+			if counts[code]++; code != protocol.CodeOverloaded {
+				require.Equal(t, protocol.CodeCohortFull, code)
+				require.GreaterOrEqual(t, counts[protocol.CodeOverloaded], burstSize)
+			}
+		}
+		require.LessOrEqual(t, counts[protocol.CodeOverloaded], burstSize+int(refusalsPerSecond*time.Since(startTime).Seconds()))
+	}
+	require.Empty(t, sendRequests(upload, 1)[0], "upload during overload")
+
+	time.Sleep(2 * time.Second / refusalsPerSecond) // The limiter gains two tokens.
+	require.Equal(t, protocol.CodeOverloaded, sendRequests(request, 1)[0])
 }

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxCheckInSize = 512
 	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
 	maxRequestSize = protocol.SessionLengthSize + math.MaxUint16 + maxUploadSize
 	// otherPath labels the metrics of requests that have no valid path.
@@ -33,7 +32,7 @@ func refuseInterruptedRequest() *protocol.Refusal {
 
 // handleRequest reads one request, as far as it needs to, and decides it.
 func (s *session) handleRequest(buffers *requestBuffers) (path string, reply round.Reply, refusal *protocol.Refusal) {
-	buffers.unreadSize = -1
+	buffers.unreadSize, buffers.isLastRequest = -1, false
 	if err := buffers.header.Read(buffers.reader); err != nil && buffers.input.hasFailed {
 		return otherPath, reply, refuseInterruptedRequest()
 	} else if err != nil {
@@ -51,10 +50,16 @@ func (s *session) handleRequest(buffers *requestBuffers) (path string, reply rou
 		buffers.unreadSize = size
 	}
 	if size > limit {
+		buffers.isLastRequest = len(buffers.header.Peek(protocol.DeviceHeader)) > 0
 		return path, reply, refuseLargeBody(size, limit)
 	}
 	if buffers.unreadSize = size; buffers.isContinueExpected() {
 		_, _ = io.WriteString(s.tls, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a broken connection.
+	}
+	if refusal = s.authenticateConnection(buffers); refusal != nil {
+		// The client would send its next request without a proof.
+		buffers.isLastRequest = true
+		return path, reply, refusal
 	}
 	reply, refusal = r.receiveBody(s, buffers)
 	return path, reply, refusal

@@ -26,7 +26,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const shortTaskRequest = "short"
+// mockHandler answers a check-in that has one of these values of StayMs with a task.
+const taskStayMs, shortTaskStayMs = 1, 2
 
 // hasRoundEnded makes mockHandler refuse the uploads of endingMandate.
 var hasRoundEnded atomic.Bool
@@ -39,15 +40,8 @@ var (
 	shortTask = task[:60_000]
 )
 
-// mockHandler answers a check-in with its body and the task, and accepts uploads that consist of the letter u.
+// mockHandler answers a check-in with its proof, and accepts uploads that consist of the letter u.
 type mockHandler struct{}
-
-func (mockHandler) CheckIn(_ context.Context, body []byte) (round.Reply, *protocol.Refusal) {
-	if string(body) == shortTaskRequest {
-		return round.Reply{Parts: [][]byte{nil, shortTask}}, nil
-	}
-	return round.Reply{Parts: [][]byte{bytes.Clone(body), task}}, nil
-}
 
 func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
 	if header, _ := protocol.ParseUpload(prefix); header.Mandate == endingMandate && hasRoundEnded.Load() {
@@ -59,20 +53,27 @@ func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
 	return nil
 }
 
-func (mockHandler) HandleUpload(body []byte) *protocol.Refusal {
-	if bytes.Count(body, []byte("u")) != len(body) {
+func (mockHandler) VerifySignature(message protocol.SignedMessage) bool {
+	return message.Key.Verify(message.Message, message.Signature)
+}
+
+func (mockHandler) IsKnownDevice(protocol.ID) bool { return true }
+
+func (mockHandler) HandleParsedUpload(_ *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	if body := bytes.Join(payload.GetParts(), nil); bytes.Count(body, []byte("u")) != len(body) {
 		return &protocol.Refusal{Code: protocol.CodeBadSignature}
 	}
 	return nil
 }
 
-func (h mockHandler) HandleParsedUpload(_ *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
-	return h.HandleUpload(bytes.Join(payload.GetParts(), nil))
-}
-
 func (mockHandler) CheckInSession(_ context.Context, request *protocol.SessionCheckIn) (round.Reply, *protocol.Refusal) {
-	if request.StayMs == protocol.AlwaysOn {
+	switch request.StayMs {
+	case protocol.AlwaysOn:
 		return round.Reply{}, &protocol.Refusal{Code: protocol.CodeStaleView}
+	case taskStayMs:
+		return round.Reply{Parts: [][]byte{bytes.Clone(bytes.TrimSpace(request.Proof)), task}}, nil
+	case shortTaskStayMs:
+		return round.Reply{Parts: [][]byte{nil, shortTask}}, nil
 	}
 	return round.Reply{Parts: [][]byte{bytes.Clone(request.Proof)}, HasAssignment: len(request.Studies) > 0}, nil
 }
@@ -123,6 +124,14 @@ func formatRequest(path, body string, headers ...string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", path, strings.Join(headers, ""), len(body), body)
 }
 
+// formatCheckIn returns a request whose proof is label, padded with spaces.
+func formatCheckIn(tb testing.TB, stayMs uint32, label string, headers ...string) string {
+	key, err := protocol.GenerateKey(protocol.Ed25519)
+	require.NoError(tb, err)
+	checkIn := protocol.SessionCheckIn{Key: key.PublicKey(), Proof: fmt.Appendf(nil, "%*s", protocol.MACSize, label), StayMs: stayMs}
+	return formatRequest(protocol.SessionPath, string(checkIn.Append(nil)), headers...)
+}
+
 func (c connection) sendText(t *testing.T, text string) {
 	_, err := io.WriteString(c, text)
 	require.NoError(t, err)
@@ -145,7 +154,7 @@ func (c connection) receiveResponse(t *testing.T) (protocol.RefusalCode, []byte)
 
 func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 	c := startServer(t)(t)
-	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
+	c.sendText(t, formatCheckIn(t, taskStayMs, "first")+formatCheckIn(t, taskStayMs, "second"))
 	for _, prefix := range []string{"first", "second"} {
 		_, body := c.receiveResponse(t)
 		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
@@ -160,7 +169,7 @@ func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 		{protocol.UploadPath, large, ""},
 		{protocol.UploadPath, "x" + large, protocol.CodeBadTicket},
 		{protocol.UploadPath, large + "x", protocol.CodeBadSignature},
-		{protocol.CheckInPath, large[:maxCheckInSize+1], protocol.CodeTooLarge},
+		{protocol.UploadPath, strings.Repeat("u", maxUploadSize+1), protocol.CodeTooLarge},
 		{protocol.UploadPath, large[:10_000], ""},
 	} {
 		c.sendText(t, formatRequest(test.path, test.body))
@@ -203,7 +212,7 @@ func TestUploadAndCheckInShareARequest(t *testing.T) {
 func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
 	dial := startServer(t)
 	for request, expected := range map[string]protocol.RefusalCode{
-		"GET /v2/check-in HTTP/1.1\r\nHost: a\r\n\r\n":                                  protocol.CodeMalformed,
+		"GET /v3/session HTTP/1.1\r\nHost: a\r\n\r\n":                                   protocol.CodeMalformed,
 		formatRequest("/v1/upload", "u"):                                                protocol.CodeMalformed,
 		formatRequest(protocol.UploadPath, ""):                                          protocol.CodeMalformed,
 		formatRequest(protocol.UploadPath, "u", "X: "+strings.Repeat("x", 5000)+"\r\n"): protocol.CodeMalformed,
@@ -228,7 +237,7 @@ func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
 			}
 		})
 	})(t)
-	c.sendText(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
+	c.sendText(t, formatCheckIn(t, shortTaskStayMs, "", "Connection: close\r\n"))
 	time.Sleep(time.Second)
 	_, body := c.receiveResponse(t)
 	require.Equal(t, shortTask, body)
@@ -248,7 +257,7 @@ func TestStalledClientsDelayNoOther(t *testing.T) {
 	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000), "Expect: 100-continue\r\n")
 	for i := range 100 {
 		// One stalls within its request, and the other never reads its responses.
-		dial(t).sendText(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatRequest(protocol.CheckInPath, "c"), 20)}[i%2])
+		dial(t).sendText(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatCheckIn(t, taskStayMs, "c"), 20)}[i%2])
 	}
 	c := dial(t)
 	c.sendText(t, request[:len(request)-1000])
@@ -260,7 +269,7 @@ func TestStalledClientsDelayNoOther(t *testing.T) {
 
 func FuzzRequest(f *testing.F) {
 	dial := startServer(f)
-	f.Add(formatRequest(protocol.UploadPath, "u") + formatRequest(protocol.CheckInPath, "c"))
+	f.Add(formatRequest(protocol.UploadPath, "u") + formatCheckIn(f, taskStayMs, "c"))
 	f.Fuzz(func(t *testing.T, request string) {
 		c := dial(t)
 		// The server may close the connection before it has read everything.

@@ -2,7 +2,7 @@ package deviceapi
 
 import (
 	"bufio"
-	"crypto/tls"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
+	"github.com/vuong-health-commons/fedfence/internal/base/tlspsk"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -23,13 +24,24 @@ const maxHeaderSize = 4 << 10
 // errDone ends a session whose last response announced the close.
 var errDone = errors.New("connection is not kept alive")
 
+// tlsConnection is a *tls.Conn or a *tlspsk.Conn.
+type tlsConnection interface {
+	io.ReadWriter
+	CloseWrite() error
+}
+
 // session is one device connection.
 type session struct {
 	*server
 	conn *poller.Conn
 	// tls is nil before the handshake.
-	tls         *tls.Conn
-	servedCount int
+	tls tlsConnection
+	// chain has the device that has authenticated the connection, if any.
+	chain tlspsk.Chain
+	// chainKey is set from the authentication of a crypto/tls connection until its response.
+	chainKey        [sha256.Size]byte
+	hasIssuedTicket bool
+	servedCount     int
 	// downloads are those of the last response, until the next request begins.
 	downloads      []round.Download
 	downloadTimers []*time.Timer
@@ -43,8 +55,9 @@ type requestBuffers struct {
 	header fasthttp.RequestHeader
 	// unreadSize is the part of the request body that was not read yet, or -1 if
 	// the next request cannot be found.
-	unreadSize int
-	body       []byte
+	unreadSize    int
+	isLastRequest bool
+	body          []byte
 	// checkIn holds a check-in while body holds the upload that follows it.
 	checkIn []byte
 	output  []byte
@@ -106,28 +119,39 @@ func (s *session) serveRequests() (err error) {
 func (s *session) serveRequest(buffers *requestBuffers) error {
 	path, reply, refusal := s.handleRequest(buffers)
 	s.Metrics.countRequest(path, refusal)
+	if refusal == round.ErrOutcomeUnknown {
+		return refusal
+	}
 	// A client that is still sending would see a reset instead of the refusal.
 	if buffers.unreadSize > 0 {
 		if _, err := buffers.reader.Discard(buffers.unreadSize); err != nil {
 			buffers.unreadSize = -1
 		}
 	}
-	occupancy := float64(s.conn.GetOpenCount()) / float64(s.connectionLimit)
-	// A device that asks for the close does not know yet that it has a turn.
-	isNeeded := !buffers.header.ConnectionClose() || reply.HasAssignment && path == protocol.SessionPath
-	keepAlive := buffers.unreadSize >= 0 && isNeeded && keepsConnection(occupancy, &buffers.header)
-	s.watchDownloads(reply.Downloads)
-	if err := s.writeResponse(buffers, reply, refusal, keepAlive); err != nil {
+	isChainAlive := s.continueChain(reply)
+	hasTicket := isChainAlive && !s.hasIssuedTicket
+	s.hasIssuedTicket = s.hasIssuedTicket || hasTicket
+	keepAlive := s.keepsConnection(buffers, reply.HasAssignment && path == protocol.SessionPath, isChainAlive)
+	s.beginDownloads(reply)
+	err := s.writeResponse(buffers, reply, refusal, keepAlive, hasTicket)
+	if clear(s.chainKey[:]); err != nil {
 		s.endDownloads(true)
 		return err
 	}
 	if keepAlive {
-		return s.conn.Flush()
+		return s.flushResponse()
 	}
-	return errors.Join(errDone, s.tls.CloseWrite())
+	if err := s.tls.CloseWrite(); err != nil {
+		return errors.Join(errDone, err)
+	}
+	// Only a request for the close promises that no Finished follows early data. After a close, that segment would reset the response.
+	if conn, isResumed := s.tls.(*tlspsk.Conn); isResumed && !conn.IsEstablished() && !buffers.header.ConnectionClose() && s.flushResponse() == nil {
+		_, _ = conn.Read(buffers.output[:1])
+	}
+	return errDone
 }
 
-func (s *session) writeResponse(buffers *requestBuffers, reply round.Reply, refusal *protocol.Refusal, keepAlive bool) error {
+func (s *session) writeResponse(buffers *requestBuffers, reply round.Reply, refusal *protocol.Refusal, keepAlive, hasTicket bool) (err error) {
 	status, contentType := http.StatusOK, "application/octet-stream"
 	if refusal != nil {
 		body, err := json.Marshal(refusal)
@@ -142,6 +166,11 @@ func (s *session) writeResponse(buffers *requestBuffers, reply round.Reply, refu
 	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(reply.GetSize()), 10)
 	if encoded := s.ServerList.GetUpdate(string(buffers.header.Peek(protocol.ServerListHeader))); encoded != "" {
 		out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), encoded...)
+	}
+	if hasTicket {
+		if out, err = s.issueTicket(out); err != nil {
+			return err
+		}
 	}
 	if !keepAlive {
 		out = append(out, "\r\nConnection: close"...)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -18,6 +19,7 @@ func formatUpload(ticket byte, payloadSize int) string {
 }
 
 func TestUploadSucceedsAt64KilobitsPerSecond(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	t.Parallel()
 	c := startServer(t)(t)
 	for rest := formatRequest(protocol.UploadPath, strings.Repeat("u", 140_000)); rest != ""; time.Sleep(125 * time.Millisecond) {

@@ -38,7 +38,15 @@ func (s *session) receiveUpload(buffers *requestBuffers) *protocol.Refusal {
 	if refusal := buffers.readBody(buffers.body[prefixSize:]); refusal != nil {
 		return refusal
 	}
-	return s.Handler.HandleUpload(buffers.body)
+	upload := s.parseUpload(buffers)
+	return s.Handler.HandleParsedUpload(&upload, retention.WrapBytes(upload.Payload))
+}
+
+// parseUpload requires a header that the handler has accepted.
+func (s *session) parseUpload(buffers *requestBuffers) protocol.Upload {
+	upload, _ := protocol.ParseUpload(buffers.body)
+	upload.ConnectionDevice = s.chain.Owner
+	return upload
 }
 
 // mandateKey includes the round, so that the attempts of an ended round block none of the next.
@@ -63,7 +71,7 @@ func (h uploadHolder) EvictIfStalled() bool {
 }
 
 func (s *session) receiveLargeUpload(buffers *requestBuffers) *protocol.Refusal {
-	header, _ := protocol.ParseUpload(buffers.body) // The handler has accepted this header.
+	header := s.parseUpload(buffers)
 	mandate := mandateKey{header.Study, header.Mandate, header.Round}
 	if !s.mandateUploads.TryAcquire(mandate, 1) {
 		return round.RefuseOverload()

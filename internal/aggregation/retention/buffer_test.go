@@ -46,3 +46,28 @@ func TestBuffersAreRetainedWithoutACopyUntilTheBudgetIsUsedUp(t *testing.T) {
 	log.ReleaseBlocks()
 	require.Zero(t, store.GetUsedBytes())
 }
+
+func TestEntryIsComparedWhateverItsParts(t *testing.T) {
+	store, err := NewStore(0, t.TempDir())
+	require.NoError(t, err)
+	log, content := store.NewLog(), make([]byte, 3*BlockSize+5)
+	defer log.ReleaseBlocks()
+	entry, err := log.RetainBuffer(WrapBytes(content))
+	require.NoError(t, err)
+	for _, retained := range []Entry{entry, {parts: [][]byte{content[:BlockSize], content[BlockSize:]}}} {
+		for _, test := range []struct {
+			parts    [][]byte
+			expected bool
+		}{
+			{[][]byte{content}, true},
+			{[][]byte{content[:7], content[7:]}, true},
+			{[][]byte{content[1:]}, false},
+			{[][]byte{content, {0}}, false},
+			{[][]byte{content[1:], {1}}, false},
+		} {
+			isEqual, err := log.IsEntryEqual(retained, WrapBytes(test.parts...))
+			require.NoError(t, err)
+			require.Equal(t, test.expected, isEqual)
+		}
+	}
+}

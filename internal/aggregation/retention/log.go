@@ -17,6 +17,8 @@ type Log struct {
 	// blocks are the full blocks in order. A nil block is in the spill file.
 	blocks [][]byte
 	tail   []byte
+	// hasHeapTail is set if the budget had no block for tail. Only such a tail is reused.
+	hasHeapTail bool
 	// borrowed are the blocks that belong to the store's budget.
 	borrowed   [][]byte
 	spill      *spillFile
@@ -33,7 +35,7 @@ func (l *Log) getSize() int64 { return int64(len(l.blocks))*BlockSize + int64(le
 func (l *Log) appendBytes(data []byte) (offset int64, err error) {
 	offset = l.getSize()
 	for len(data) > 0 {
-		if len(l.tail) == cap(l.tail) {
+		for len(l.tail) == cap(l.tail) {
 			if err := l.startBlock(); err != nil {
 				return 0, err
 			}
@@ -44,24 +46,29 @@ func (l *Log) appendBytes(data []byte) (offset int64, err error) {
 	return offset, nil
 }
 
-// startBlock replaces a full or missing tail with an empty one.
+// startBlock replaces a full or missing tail.
 func (l *Log) startBlock() error {
 	next := l.store.allocateBlock()
-	switch {
-	case next != nil:
+	if next != nil {
 		l.borrowed = append(l.borrowed, next)
+	}
+	switch {
+	case !l.hasHeapTail:
 		if l.tail != nil {
 			l.blocks = append(l.blocks, l.tail)
 		}
-	case l.tail == nil:
-		next = make([]byte, 0, BlockSize)
+		if l.tail, l.hasHeapTail = next, next == nil; l.hasHeapTail {
+			l.tail = make([]byte, 0, BlockSize)
+		}
+	case next != nil:
+		// The block replaces the full tail, which the next call then finishes.
+		l.tail, l.hasHeapTail = append(next, l.tail...), false
 	default:
 		if err := l.spillTail(); err != nil {
 			return fmt.Errorf("write retained updates to %s: %w", l.store.spillDirectory, err)
 		}
-		l.blocks, next = append(l.blocks, nil), l.tail[:0]
+		l.blocks, l.tail = append(l.blocks, nil), l.tail[:0]
 	}
-	l.tail = next
 	return nil
 }
 
@@ -76,14 +83,20 @@ func (l *Log) spillTail() error {
 	return l.spill.writeBlock(len(l.blocks), l.tail)
 }
 
+// getBlock returns nil for a block in the spill file.
+func (l *Log) getBlock(index int) []byte {
+	if index < len(l.blocks) {
+		return l.blocks[index]
+	}
+	return l.tail
+}
+
 // readAt fills buffer with the bytes at an offset that appendBytes returned. It fails
 // rather than return bytes that changed on disk.
 func (l *Log) readAt(buffer []byte, offset int64) error {
 	for len(buffer) > 0 {
-		index, block := int(offset/BlockSize), l.tail
-		if index < len(l.blocks) {
-			block = l.blocks[index]
-		}
+		index := int(offset / BlockSize)
+		block := l.getBlock(index)
 		if block == nil {
 			var err error
 			if block, err = l.spill.readBlock(index); err != nil {

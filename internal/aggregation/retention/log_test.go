@@ -21,17 +21,22 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{rapid.Byte().Draw(t, "seed")})
 		logs := []*Log{store.NewLog(), store.NewLog()}
 		expected := []map[int64][]byte{{}, {}}
+		stable := []map[int64][]byte{{}, {}}
 		for range rapid.IntRange(1, 12).Draw(t, "step_count") {
 			i := rapid.IntRange(0, 1).Draw(t, "log")
 			if rapid.IntRange(0, 5).Draw(t, "action") == 5 {
 				logs[i].ReleaseBlocks()
 				clear(expected[i])
+				clear(stable[i])
 			}
 			data := make([]byte, rapid.SampledFrom([]int{1, 8192, BlockSize - 1, BlockSize, 2*BlockSize + 7}).Draw(t, "size"))
 			_, _ = random.Read(data)
 			offset, err := logs[i].appendBytes(data)
 			require.NoError(t, err)
 			expected[i][offset] = data
+			if parts, isFound := logs[i].FindStableParts(Entry{offset: offset, size: len(data)}); isFound {
+				stable[i][offset] = parts[0]
+			}
 			require.LessOrEqual(t, store.GetUsedBytes(), budgetBytes)
 		}
 		for i, log := range logs {
@@ -39,6 +44,9 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 				buffer := make([]byte, len(data))
 				require.NoError(t, log.readAt(buffer, offset))
 				require.True(t, bytes.Equal(data, buffer), "log %d differs at offset %d", i, offset)
+			}
+			for offset, part := range stable[i] {
+				require.True(t, bytes.Equal(expected[i][offset], part), "the stable part of log %d at offset %d has changed", i, offset)
 			}
 			log.ReleaseBlocks()
 		}

@@ -6,6 +6,7 @@ package retention
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,9 @@ import (
 // BlockSize is the unit of allocation, encryption and disk I/O. A payload can be summed in parts of this size.
 const BlockSize = 256 * tensor.CompactBlockSize
 
+// extensionSize is a multiple of BlockSize and of a page of 4 KiB.
+const extensionSize = 8 * BlockSize
+
 // Store owns the memory budget that all rounds share. It is safe for concurrent use. The zero Store has no budget.
 type Store struct {
 	spillDirectory string
@@ -24,8 +28,9 @@ type Store struct {
 	region []byte
 
 	mu sync.Mutex
-	// free is a stack, so that a process touches only as many pages as its peak needs.
-	free [][]byte
+	// free is a stack of blocks from the first touchedSize bytes of region, so that a process touches only as many pages as its peak needs.
+	free        [][]byte
+	touchedSize int
 }
 
 // NewStore returns a store that holds budgetBytes in memory, plus at most two
@@ -41,9 +46,6 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*BlockSize, err)
 	}
-	for i := blockCount; i > 0; i-- {
-		store.free = append(store.free, store.region[(i-1)*BlockSize:(i-1)*BlockSize:i*BlockSize])
-	}
 	return store, nil
 }
 
@@ -51,7 +53,7 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 func (s *Store) allocateBlock() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.free) == 0 {
+	if len(s.free) == 0 && !s.extendFreeBlocksLocked() {
 		return nil
 	}
 	block := s.free[len(s.free)-1]
@@ -59,17 +61,36 @@ func (s *Store) allocateBlock() []byte {
 	return block[:0]
 }
 
+// extendFreeBlocksLocked reports false if all of the region is in use.
+func (s *Store) extendFreeBlocksLocked() bool {
+	untouched := s.region[s.touchedSize:]
+	if untouched = untouched[:min(len(untouched), extensionSize)]; len(untouched) == 0 {
+		return false
+	}
+	populatePages(untouched)
+	s.touchedSize += len(untouched)
+	s.pushBlocksLocked(slices.Collect(slices.Chunk(untouched, BlockSize)))
+	return true
+}
+
 func (s *Store) releaseBlocks(blocks [][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.free = append(s.free, blocks...)
+	s.pushBlocksLocked(blocks)
+}
+
+// pushBlocksLocked makes allocateBlock return blocks in their order, so that a payload is mostly contiguous and can be prefetched.
+func (s *Store) pushBlocksLocked(blocks [][]byte) {
+	for _, block := range slices.Backward(blocks) {
+		s.free = append(s.free, block)
+	}
 }
 
 // GetUsedBytes returns the part of the memory budget that is in use.
 func (s *Store) GetUsedBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return int64(len(s.region) - len(s.free)*BlockSize)
+	return int64(s.touchedSize - len(s.free)*BlockSize)
 }
 
 // Close unmaps the memory. Every Log must have been released.

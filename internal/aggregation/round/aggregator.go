@@ -15,24 +15,26 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // Environment is the aggregator's access to time and to other nodes. Every call
 // returns within a timeout of its own.
 type Environment interface {
-	// ReadClock reads a monotonic clock.
-	ReadClock() time.Time
+	mirror.Environment
 	// VerifySignature reports whether a signature is valid. It may wait to fill a batch.
 	VerifySignature(message protocol.SignedMessage) bool
 	// FetchParentModel returns the model whose hash is round.ParentModelHash.
 	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
+	// StartTask runs task concurrently with its caller.
+	StartTask(task func(context.Context))
 	// RequestQuota calls the study's coordinator.
 	RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error)
 }
@@ -42,42 +44,45 @@ type Config struct {
 	// Name is the name of this aggregator.
 	Name    string
 	Cluster protocol.ClusterID
-	// MACKey authenticates tickets, tokens and appointments, and ScheduleKey orders a round's devices. All aggregators have the same.
+	// MACKey authenticates tickets and tokens, and ScheduleKey derives and protects appointments. All aggregators have the same.
 	MACKey, ScheduleKey [32]byte
 	// ProcessID is random for each start.
 	ProcessID uint64
-	// HasSavedState is set if the caller passes to SetKnownQuota all that earlier processes received.
+	// HasSavedState is set if the caller passes to RecordQuota all that earlier processes received.
 	HasSavedState bool
 	View          *view.View
 	Retention     *retention.Store
+	Links         *node.LinkHealth
 	Environment   Environment
+	// GetGrantedQuota, unless nil, is that method of this process's coordinator.
+	GetGrantedQuota func(studyID uint32, round uint64) *fedfencev1.SavedQuota
 	// RunInBackground, unless nil, starts the subtractions of ApplyChanges, so that they do not delay the consent stream.
 	RunInBackground func(func())
 }
 
 // Aggregator is safe for concurrent use.
 type Aggregator struct {
-	config   Config
-	macs     *authenticator
-	draining atomic.Bool
+	config     Config
+	macs       *authenticator
+	replicator *mirror.Replicator
+	// aloneCount is the number of uploads that were acknowledged without a mirror.
+	aloneCount atomic.Uint64
+	draining   atomic.Bool
 	// drainPosition, if not 0, is the last open position of a round that selects here.
-	drainPosition          atomic.Uint64
-	missedRotationPosition atomic.Uint64
+	drainPosition atomic.Uint64
 
 	scheduleKey  atomic.Pointer[schedule.Key]
 	benchmarkKey schedule.Key
 	usedTokens   usedTokens
 	meter        schedule.Meter
-	// freshTimeMs is the latest time at which BookingSync found the view fresh.
-	freshTimeMs atomic.Int64
-	// isInSnapshot and hasChangedStudies belong to ApplyChanges.
-	isInSnapshot, hasChangedStudies bool
+	// hasChangedStudies belongs to ApplyChanges.
+	hasChangedStudies bool
 
 	mu sync.RWMutex
 	// rounds holds the open round of each study.
 	rounds      map[uint32]*round
 	schedules   map[uint32]*studySchedule
-	knownQuotas map[uint32]*fedfencev1.SavedQuota
+	knownQuotas map[uint32]knownQuota
 	// startPosition is the first position of the view.
 	startPosition uint64
 }
@@ -87,8 +92,12 @@ func New(config Config) *Aggregator {
 	a := &Aggregator{
 		config: config, macs: newAuthenticator(config.MACKey, config.Cluster),
 		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
-		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
+		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]knownQuota),
 	}
+	a.replicator = mirror.New(mirror.Config{
+		Name: config.Name, ProcessID: config.ProcessID, View: config.View, Retention: config.Retention,
+		Links: config.Links, Environment: config.Environment, Share: a,
+	})
 	a.scheduleKey.Store(new(schedule.NewKey(config.ScheduleKey)))
 	return a
 }
@@ -104,8 +113,8 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 		if r := a.getRound(mandate.GetStudyId()); r != nil {
 			a.excludeUpdate(r, mandate.GetIndex())
 		}
+		a.replicator.EraseCopies(mandate.GetStudyId(), mandate.GetIndex())
 	}
-	a.updateCoverage(message)
 	a.hasChangedStudies = a.hasChangedStudies || message.GetSnapshotStart() || len(message.GetStudies()) > 0
 	if message.Position != nil && (a.hasChangedStudies || a.startPosition == 0) {
 		a.hasChangedStudies = false
@@ -155,7 +164,7 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 		if r != nil {
 			r.discardUpdates()
 		}
-		r = newRound(study, a.config.Retention.NewLog())
+		r = newRound(study, a.config.Name, a.config.Retention.NewLog())
 		a.rounds[studyID] = r
 	}
 	return study, r
@@ -166,6 +175,7 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 func (a *Aggregator) StartDrain(hasSuccessor bool) {
 	a.drainPosition.CompareAndSwap(0, a.config.View.GetPosition())
 	a.draining.Store(hasSuccessor)
+	a.replicator.StartDrain()
 }
 
 // HoldsUpdates reports whether an open round has an accepted update here.
@@ -183,6 +193,7 @@ func (a *Aggregator) HoldsUpdates() bool {
 // Close discards all rounds.
 func (a *Aggregator) Close() {
 	a.StartDrain(true)
+	a.replicator.Close()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, r := range a.rounds {

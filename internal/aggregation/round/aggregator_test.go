@@ -166,16 +166,16 @@ func TestTokenWorksOnlyForItsKey(t *testing.T) {
 	f := newSmallFixture(t)
 	assignment, refusal := f.sendCheckIn(f.newCheckIn(0, f.keys[0]))
 	require.Nil(t, refusal)
-	_, refusal = newSmallFixture(t).sendCheckIn(&protocol.CheckIn{Study: 1, Mandate: 0, Key: f.keys[0].PublicKey(), Proof: assignment.Token[:]})
+	_, refusal = newSmallFixture(t).sendCheckIn(newCheckInWithProof(0, f.keys[0], assignment.Token[:]))
 	require.Nil(t, refusal, "at another aggregator")
-	_, refusal = f.sendCheckIn(&protocol.CheckIn{Study: 1, Mandate: 1, Key: f.keys[1].PublicKey(), Proof: assignment.Token[:]})
-	requireRefusal(t, protocol.CodeBadSignature, refusal)
+	_, refusal = f.sendCheckIn(newCheckInWithProof(1, f.keys[1], assignment.Token[:]))
+	requireRefusal(t, protocol.CodeBadToken, refusal)
 }
 
 func TestCheckInRevealsNoMembership(t *testing.T) {
 	f := newSmallFixture(t)
 	f.revokeMandate(2)
-	getMessage := func(request *protocol.CheckIn) string {
+	getMessage := func(request *protocol.SessionCheckIn) string {
 		_, refusal := f.sendCheckIn(request)
 		require.NotNil(t, refusal)
 		return refusal.Error()
@@ -185,10 +185,8 @@ func TestCheckInRevealsNoMembership(t *testing.T) {
 	require.Equal(t, expected, getMessage(f.newCheckIn(2, f.keys[0])))
 	require.Equal(t, expected, getMessage(f.newCheckIn(1<<31, f.keys[0])))
 	// Someone else's key gets one answer whether or not the mandate names it.
-	member := &protocol.CheckIn{Study: 1, Mandate: 1, Key: f.keys[1].PublicKey(), Proof: make([]byte, protocol.SignatureSize)}
-	other := *member
-	other.Mandate = 3
-	require.Equal(t, getMessage(member), getMessage(&other))
+	proof := make([]byte, protocol.SignatureSize)
+	require.Equal(t, getMessage(newCheckInWithProof(1, f.keys[1], proof)), getMessage(newCheckInWithProof(3, f.keys[1], proof)))
 }
 
 func TestFullCohortStillAnswersItsMembers(t *testing.T) {

@@ -1,51 +1,84 @@
 package round
 
 import (
-	"crypto/hmac"
-	"crypto/subtle"
-	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// visit is a session's check-in for one study.
-type visit struct {
-	*session
-	*studyPlan
-	schedule.Visit
-	schedule *studySchedule
+func (a *Aggregator) computeDraw(v *visit) schedule.Draw {
+	if v.study.GetBenchmarkCluster() {
+		return a.benchmarkKey.ComputeDraw(v.device) // Later turns keep the phase of the first appointments.
+	}
+	return a.scheduleKey.Load().ComputeDraw(v.device)
 }
 
-func (a *Aggregator) newVisit(s *session, p *studyPlan, patient view.Patient) schedule.Visit {
-	key := a.scheduleKey.Load()
-	if p.study.GetBenchmarkCluster() {
-		key = &a.benchmarkKey // Later turns keep the phase of the first appointments.
+// getTargetRound returns the round for which a device has come, and whether that is the open one.
+func (v *visit) getTargetRound() (target rotation.Round, isOpen bool) {
+	if v.round != nil && v.timeMs < v.latest.GetEndMs() {
+		return v.latest, true
 	}
-	v := schedule.Visit{Patient: patient.Index, Round: p.Round, Draw: key.ComputeDraw(s.device, p.Round), StayMs: s.stayMs, CoverageEndMs: patient.CoverageEndMs}
-	if privacy := consent.GetPrivacy(p.study.GetTerms()); privacy.IsPrivate() {
-		v.ContributionLimit = int(min(privacy.Budget/privacy.Charge, math.MaxInt32))
+	earliestMs := v.study.GetLastRound().GetCloseTimeMs()
+	if v.round == nil {
+		earliestMs = consent.GetEarliestOpenTime(v.study)
 	}
-	return v
+	return v.latest.PredictNextRound(earliestMs, getDurationMs(v.study), v.timeMs), false
 }
 
-// newAppointment returns the appointment that tells the device of booking.
-func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
-	standby := v.schedule.PlanStandby(v.Visit, booking, timeMs)
-	if v.takesOneToken {
-		standby.Count = min(standby.Count, 1)
+// estimateSelectedCount extrapolates this aggregator's selections. The result is below the study's cohort size unless r is full.
+func (p *studyPlan) estimateSelectedCount(r *round) uint32 {
+	selectedCount, isFull := r.getQuotaStatus(math.MaxUint32)
+	if isFull {
+		return math.MaxUint32
 	}
-	appointment := v.NewAppointment(booking.TimeMs, standby, timeMs)
-	appointment.Aggregator = v.allocation.ChooseServer(v.Draw)
-	a.scheduleKey.Load().AddTokens(&appointment, v.study.GetId(), v.Patient, standby, timeMs)
-	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.Patient, booking)
-	mac := a.macs.computeProofMAC(v.study.GetId(), record)
-	appointment.Proof = slices.Concat(a.macs.applyKeystream(record, mac), mac[:])
+	return uint32(min(float64(selectedCount)/p.deviceFraction, float64(r.config.GetCohortSize()-1)))
+}
+
+// newAppointment returns the next appointment of a patient whose mandate covers the study's next round.
+func (a *Aggregator) newAppointment(v *visit, code protocol.RefusalCode) protocol.Appointment {
+	draw, number := a.computeDraw(v), v.study.GetLastRound().GetNumber()
+	checkIn := rotation.CheckIn{
+		Patient: v.patient, AlignmentPhase: draw.Phase, TimeMs: v.timeMs, WorkMs: v.request.WorkMs, GrantCount: v.grantCount,
+		IsRarelyAwake: v.isRarelyAwake, HasSecretCounts: v.hasSecretCounts,
+	}
+	if code == "" {
+		v.state.SelectedRound = uint32(number)
+	}
+	isSelected := v.round != nil && v.state.SelectedRound == uint32(number)
+	if isSelected && v.countedRound < number {
+		checkIn.TurnCount = v.latest.AddTurn(checkIn.TurnCount)
+	}
+	target, isOpen := v.getTargetRound()
+	if isOpen {
+		checkIn.IsExcluded, checkIn.SelectedCount = isSelected || code == protocol.CodeNotCovered, v.estimateSelectedCount(v.round)
+	}
+	times := rotation.ChooseAppointment(target, checkIn)
+	appointment := schedule.EncodeAppointment(target, times, v.timeMs)
+	appointment.Aggregator, appointment.Proof = v.allocation.ChooseServer(draw), v.state.Encode()
+	a.scheduleKey.Load().AddTokens(&appointment, v.study.GetId(), v.request.Mandate, times.StandbyCount, v.timeMs)
 	return appointment
+}
+
+// newUncoveredAppointment returns when a device that no round can select should return: no more often than others, so that a
+// storm of revocations adds no load, and together with its other studies. Anyone can request it, so it reads no secret count.
+func (a *Aggregator) newUncoveredAppointment(v *visit, isCovered bool) protocol.Appointment {
+	if !v.isRunning {
+		times := rotation.Appointment{TimeMs: v.schedule.chooseIdleTime(v.studyPlan, isCovered, v.timeMs)}
+		return schedule.EncodeAppointment(rotation.Round{DurationMs: getDurationMs(v.study)}, times, v.timeMs)
+	}
+	draw := a.computeDraw(v)
+	checkIn := rotation.CheckIn{Patient: rotation.Patient{Index: draw.Index}, AlignmentPhase: draw.Phase, TimeMs: v.timeMs, GrantCount: v.grantCount}
+	target, isOpen := v.getTargetRound()
+	if isOpen {
+		checkIn.SelectedCount = math.MaxUint32
+	}
+	allowanceMs := target.AllowanceMs
+	target.Plan = rotation.ComputeEvenPlan(v.getPublicCount(), rotation.Limits{CohortSize: v.study.GetConfig().GetCohortSize()})
+	target.InvitationRate, target.IsFirst, target.IsOverdue, target.AllowanceMs = target.Rate, false, false, allowanceMs
+	return schedule.EncodeAppointment(target, rotation.Appointment{TimeMs: rotation.ChooseAppointment(target, checkIn).TimeMs}, v.timeMs)
 }
 
 // DeclinesHandshake counts a handshake, and reports whether to end it. A connection without a token may carry an upload, and is never declined.
@@ -55,7 +88,7 @@ func (a *Aggregator) DeclinesHandshake(token []byte, helloBytes int) bool {
 	return isDeclined
 }
 
-// declinesToken declines a standby device unless its round needs it, and a turn if the link has no capacity for a selection.
+// declinesToken declines a standby device if its round is full, and a turn if the link has no capacity for a selection.
 // A device without a valid token needs a new appointment, so it is declined only if there is no capacity for its handshake.
 func (a *Aggregator) declinesToken(encrypted []byte) bool {
 	token, isSecret := a.scheduleKey.Load().ParseToken(encrypted)
@@ -65,62 +98,26 @@ func (a *Aggregator) declinesToken(encrypted []byte) bool {
 	}
 	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(token.StudyID)
-	isRedeemed := isSecret && a.usedTokens.redeemToken(token, encrypted, timeMs, study.GetConfig().GetDurationMs())
+	isRedeemed := isSecret && a.usedTokens.redeemToken(token, encrypted, timeMs)
 	if isValid := isFirst && study.GetBenchmarkCluster() || isRedeemed; !isValid {
 		return !a.meter.HasHandshakeCapacity(timeMs)
 	}
 	if !fresh || study == nil {
 		return token.IsStandby || !a.meter.AdmitsHandshake(timeMs)
 	}
-	s, plan := a.getPlan(study, timeMs)
-	selectedCount, isFull := uint32(math.MaxInt32), true
-	if r != nil {
-		selectedCount, isFull = r.getQuotaStatus(math.MaxUint32)
+	if r == nil {
+		return !a.meter.AdmitsHandshake(timeMs)
 	}
-	if token.IsStandby && (!plan.isRunning || !s.NeedsStandby(token, isFull, timeMs)) {
-		return true
+	v := visit{round: r, timeMs: timeMs}
+	v.schedule, v.studyPlan = a.getPlan(study, timeMs)
+	selectedCount, _ := r.getQuotaStatus(token.MandateIndex)
+	isSurplus := token.IsStandby && token.MatchesPeriod(v.latest.GetPeriodMs()) && v.latest.DeclinesStandby(v.estimateSelectedCount(r), timeMs)
+	if !isSurplus && (selectedCount < v.guaranteedCount || a.meter.AdmitsHandshake(timeMs)) {
+		return false
 	}
-	return int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
-}
-
-// parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.
-// With it, an appointment holds even if all aggregators have lost their memory and their disks.
-func (a *Aggregator) parseProof(v *visit, proof []byte) schedule.Booking {
-	if len(proof) != schedule.RecordSize+protocol.MACSize {
-		return schedule.Booking{}
+	if patient, ok := a.config.View.FindPatient(token.StudyID, token.MandateIndex, nil); ok && patient.CoverageEndMs > timeMs {
+		a.loadTurnCount(&v, patient)
+		v.recordSurplus(token.MandateIndex)
 	}
-	record := a.macs.applyKeystream(proof[:schedule.RecordSize], protocol.MAC(proof[schedule.RecordSize:]))
-	mac := a.macs.computeProofMAC(v.study.GetId(), record)
-	patient, booking := schedule.ParseRecord(record)
-	if !hmac.Equal(mac[:], proof[schedule.RecordSize:]) || patient != v.Patient {
-		return schedule.Booking{}
-	}
-	return booking
-}
-
-// computeProofMAC authenticates a booking's record for one study.
-func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MAC {
-	var padded [24]byte
-	copy(padded[:], record)
-	readWord := binary.BigEndian.Uint64
-	return a.computeMAC(proofFormat, a.cluster, uint64(study), readWord(padded[:]), readWord(padded[8:]), readWord(padded[16:]))
-}
-
-// applyKeystream encrypts or decrypts a record, with its MAC as the synthetic IV. A booking has
-// statistics of the other devices, which depend on who is eligible.
-func (a *authenticator) applyKeystream(record []byte, mac protocol.MAC) []byte {
-	result := make([]byte, len(record))
-	for offset := 0; offset < len(record); offset += protocol.MACSize {
-		block := a.computeMAC(proofKeystreamFormat, protocol.ID(mac), uint64(offset))
-		subtle.XORBytes(result[offset:], record[offset:], block[:])
-	}
-	return result
-}
-
-// newUnbookedAppointment returns an appointment for a device that no round can select at present.
-func (v *visit) newUnbookedAppointment(timeMs int64) protocol.Appointment {
-	if !v.isRunning {
-		return v.NewAppointment(v.schedule.chooseIdleTime(v.studyPlan, v.CoverageEndMs > timeMs, timeMs), schedule.Standby{}, timeMs)
-	}
-	return v.NewAppointment(v.schedule.GetUnbookedTime(v.Draw, timeMs), schedule.Standby{}, timeMs)
+	return true
 }

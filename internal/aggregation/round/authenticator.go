@@ -13,14 +13,15 @@ import (
 
 // The first byte of a MAC's input names its kind and format version.
 const (
-	tokenFormat          = 1
-	ticketFormat         = 2
-	proofFormat          = 3
-	proofKeystreamFormat = 4
+	tokenFormat  = 1
+	ticketFormat = 2
 )
 
-// authenticator computes tokens, tickets and the proofs of appointments as truncated HMAC-SHA256.
+// authenticator computes tokens and tickets as truncated HMAC-SHA256.
 type authenticator struct {
+	// missedKeyEndTimeMs is the ledger time until which tickets may be issued with a key that keys lacks.
+	missedKeyEndTimeMs atomic.Int64
+
 	cluster protocol.ClusterID
 	keys    atomic.Pointer[macKeys]
 }

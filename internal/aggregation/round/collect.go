@@ -10,7 +10,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // ErrRoundEnded is the error of a collection after the round's Publish or AbortRound.
@@ -28,19 +30,39 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	if err != nil {
 		return nil, fmt.Errorf("base_contributors: %w", err)
 	}
+	adopted, err := consent.ParseBitmap(request.GetAdopted())
+	if err != nil {
+		return nil, fmt.Errorf("adopted: %w", err)
+	}
 	// Another process may have accepted other updates for the same mandates.
 	if request.GetBaseProcessId() != a.config.ProcessID {
 		base.Clear()
 	}
+	key, collectedNames := mirror.GetRoundKey(request), request.GetAggregators()
+	if len(collectedNames) == 0 {
+		// A coordinator of a release without mirrors drops a silent aggregator, and asks for no adoption. It does
+		// remove overlaps, so every copy joins this share, and those that arrive from now on count as late.
+		collectedNames = []string{a.config.Name}
+		adopted, _ = a.replicator.ListHoldings(key, collectedNames)
+	}
 	study, r := a.getOpenRound(request.GetStudyId())
 	if request.GetRound() > study.GetLastRound().GetNumber() {
-		// The view has not reached the round, so nothing was accepted for it.
-		return &fedfencev1.CollectResponse{}, nil
+		// The view has not reached the round, so nothing was accepted for it, and no copy can be adopted yet.
+		copies, tallies := a.replicator.ListHoldings(key, collectedNames)
+		tallies = append(tallies, &fedfencev1.ShareTally{Accepted: consent.MarshalBitmap(copies)})
+		return &fedfencev1.CollectResponse{Tally: mergeTallies(key, tallies)}, nil
 	}
 	if r == nil || r.info.GetNumber() != request.GetRound() {
 		return nil, ErrRoundEnded
 	}
+	r.mu.Lock()
+	r.requestedAdoptions.Or(adopted)
+	r.mu.Unlock()
+	a.replicator.AdoptCopies(key, adopted)
+	copies, tallies := a.replicator.ListHoldings(key, collectedNames)
+	confirmationTime := a.config.View.GetConfirmedAt()
 	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
+	s := a.getOrAddSchedule(key.StudyID)
 
 	r.subtractionMutex.Lock()
 	defer r.subtractionMutex.Unlock()
@@ -50,18 +72,22 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	for mandate := range roaring.Values(a.config.View.FindUncovered(request.GetStudyId(), r.contributors, r.coverage, timeMs)) {
 		r.excludeUpdateLocked(mandate)
 	}
+	r.collected, r.collectedConfirmationTime = r.contributors.Clone(), confirmationTime
+	tally := mergeTallies(key, append(tallies, r.tally.ConvertToProto(key.StudyID, key.Number)))
 	response := &fedfencev1.CollectResponse{
+		Copies: consent.MarshalBitmap(copies), Tally: tally,
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
 		Clipped:  consent.MarshalBitmap(r.clipped),
-		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
+		Refused:  tally.GetRefused(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
 		RecordCounts: r.listRecordCountsLocked(), UnfinishedTransfers: r.unfinishedTransfers.marshalMandates(), ArrivalCounts: slices.Clone(r.arrivalCounts[:]),
 	}
+	s.arrivals.fillResponse(key.Number, response)
 	if !request.GetBitmapsOnly() {
 		contributors := roaring.AndNot(r.contributors, omitted)
 		r.fillSum(response, contributors, base, request)
-		response.IndicatorShift = r.sumIndicatorShifts(contributors)
+		r.sumIndicators(response, contributors)
 	}
 	if r.failure != nil {
 		return nil, r.failure
@@ -69,16 +95,15 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	return response, nil
 }
 
-// sumIndicatorShifts returns nil unless the round is private and has a target_clipped_share.
-func (r *round) sumIndicatorShifts(contributors *roaring.Bitmap) *int64 {
-	if r.format.TargetClippedShare == 0 {
-		return nil
+func (r *round) sumIndicators(response *fedfencev1.CollectResponse, contributors *roaring.Bitmap) {
+	if !r.format.HasClippingIndicator {
+		return
 	}
-	var sum int64
+	var sums tensor.IndicatorSums
 	for mandate := range roaring.Values(contributors) {
-		sum += int64(r.updates[mandate].indicatorShift)
+		r.format.AddIndicator(&sums, r.updates[mandate].indicator)
 	}
-	return &sum
+	response.IndicatorShift, response.IndicatorMagnitude = &sums.Shift, &sums.Magnitude
 }
 
 // fillSum sets the contributors, sum and total weight of response. It leaves the round's

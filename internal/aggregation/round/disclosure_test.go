@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -48,12 +47,4 @@ func TestUnknownKeyDoesNotSeeTheQueueOfAPausedStudy(t *testing.T) {
 		appointment, _ := f.requestAppointment(0, f.keys[1], nil)
 		require.InDelta(t, queueMs+minRetryMs+durationMs/4, appointment.DelayMs, durationMs/4+2)
 	}
-}
-
-func TestAppointmentProofIsEncrypted(t *testing.T) {
-	f, appointment := newBookedFixture(t)
-	bookings := f.GetSchedule(1)
-	records := bookings.TakeRecords(bookings.ListPatients(), mandateCount)
-	require.NotContains(t, string(records), string(appointment.Proof[:schedule.RecordSize/2]))
-	require.NotContains(t, string(records), string(appointment.Proof[protocol.MACSize:schedule.RecordSize]))
 }

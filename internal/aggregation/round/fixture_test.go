@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -49,6 +53,18 @@ type fixture struct {
 
 func (f *fixture) ReadClock() time.Time { return f.now }
 
+func (f *fixture) RequestQuorumRead() {
+	f.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Position: f.config.View.GetPosition(), TimeMs: f.now.UnixMilli(), ClockConfirmed: true, LeaderTenureMs: 5000}, f.now, f.now)
+}
+
+func (*fixture) WaitForSignal(signal <-chan struct{}, timeout time.Duration) bool {
+	return signal != nil && timeutil.WaitForSignal(signal, timeout)
+}
+
+func (*fixture) SendBatch(view.Peer, mirror.Batch, *node.LinkCall, time.Duration) (*fedfencev1.MirrorReply, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (*fixture) VerifySignature(m protocol.SignedMessage) bool {
 	return m.Key.Verify(m.Message, m.Signature)
 }
@@ -56,6 +72,8 @@ func (*fixture) VerifySignature(m protocol.SignedMessage) bool {
 func (f *fixture) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, error) {
 	return f.model, nil
 }
+
+func (*fixture) StartTask(task func(context.Context)) { task(context.Background()) }
 
 func (f *fixture) RequestQuota(_ context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	if request.GetStudyId() == f.failingStudyID {
@@ -117,25 +135,33 @@ func (f *fixture) revokeMandate(mandate uint32) {
 // advanceTime moves the clock and confirms the view.
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.now = f.now.Add(duration)
-	f.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Position: f.position, TimeMs: f.now.UnixMilli(), ClockConfirmed: true}, f.now, f.now)
+	f.RequestQuorumRead()
 }
 
-func (f *fixture) newCheckIn(mandate uint32, key *protocol.PrivateKey) *protocol.CheckIn {
-	request := &protocol.CheckIn{Study: 1, Mandate: mandate, Key: key.PublicKey()}
+func newCheckInWithProof(mandate uint32, key *protocol.PrivateKey, proof []byte) *protocol.SessionCheckIn {
+	studies := []protocol.StudyCheckIn{{Study: 1, Mandate: mandate, IsDue: true}}
+	return &protocol.SessionCheckIn{Key: key.PublicKey(), Proof: proof, StayMs: protocol.AlwaysOn, Studies: studies}
+}
+
+func (f *fixture) newCheckIn(mandate uint32, key *protocol.PrivateKey) *protocol.SessionCheckIn {
+	request := newCheckInWithProof(mandate, key, nil)
 	var err error
 	request.Proof, err = key.Sign(request.SignedBytes(cluster))
 	require.NoError(f.t, err)
 	return request
 }
 
-func (f *fixture) sendCheckIn(request *protocol.CheckIn) (*protocol.Assignment, *protocol.Refusal) {
-	selection, refusal := f.CheckIn(context.Background(), request.Append(nil))
+func (f *fixture) sendCheckIn(request *protocol.SessionCheckIn) (*protocol.Assignment, *protocol.Refusal) {
+	body, refusal := f.CheckInSession(context.Background(), request)
 	if refusal != nil {
 		return nil, refusal
 	}
-	assignment, err := protocol.ParseAssignment(slices.Concat(selection.Parts...))
+	reply, err := protocol.ParseSessionReply(slices.Concat(body.Parts...))
 	require.NoError(f.t, err)
-	return assignment, nil
+	if outcome := reply.Outcomes[0]; outcome.Assignment == nil {
+		return nil, outcome.NewRefusal()
+	}
+	return reply.Outcomes[0].Assignment, nil
 }
 
 // newUpload checks in and returns an unsigned upload whose values repeat the given ones.

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"math/rand/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -19,20 +18,20 @@ const (
 
 // chooseIdleTime returns when a device returns to a study that opens no rounds. The devices
 // that come form a queue, so their rate depends neither on absent nor on sleeping ones.
-// The queue counts those devices, so in a study with a PublicCount only a covered device joins it.
+// The queue counts those devices, so in a study that estimates its counts, only a covered device joins it.
 func (s *studySchedule) chooseIdleTime(p *studyPlan, isCovered bool, timeMs int64) int64 {
 	if p.study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return timeMs + closedDelayMs/2 + rand.Int64N(closedDelayMs)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	gapMs := float64(p.DurationMs) / (idleCohortCount * float64(max(p.CohortSize, 1)))
-	patientCount := cmp.Or(p.PublicCount, p.coveredCount)
+	durationMs, cohortSize, patientCount := getDurationMs(p.study), int(p.study.GetConfig().GetCohortSize()), p.getPublicCount()
+	gapMs := float64(durationMs) / (idleCohortCount * float64(max(cohortSize, 1)))
 	// The bound keeps a polling device from delaying the others.
-	endMs := float64(timeMs) + gapMs*float64(max(patientCount-p.CohortSize, 0))
-	if isCovered || p.PublicCount == 0 {
+	endMs := float64(timeMs) + gapMs*float64(max(patientCount-cohortSize, 0))
+	if isCovered || !p.study.GetLastRound().GetEstimatesCount() {
 		endMs = min(max(s.idleQueueEndMs, float64(timeMs))+gapMs*float64(p.serverCount), endMs)
 		s.idleQueueEndMs = endMs
 	}
-	return int64(endMs) + minRetryMs + rand.Int64N(min(p.DurationMs/2, maxIdleJitterMs+4*int64(patientCount))+1)
+	return int64(endMs) + minRetryMs + rand.Int64N(min(durationMs/2, maxIdleJitterMs+4*int64(patientCount))+1)
 }

@@ -28,8 +28,8 @@ type RetiredKey struct {
 }
 
 // RotateKeys replaces Config.MACKey and Config.ScheduleKey at ledger time timeMs, and returns the argument for the next process's
-// SetRetiredKeys. Devices that are training can still upload. Earlier tokens and proofs end at once, so each
-// device signs its next check-in. Its booked appointment holds. Calls must not overlap.
+// SetRetiredKeys. Devices that are training can still upload. Earlier tokens end at once, so each
+// device signs its next check-in. Its appointment holds. Calls must not overlap.
 func (a *Aggregator) RotateKeys(macKey, scheduleKey [32]byte, timeMs int64) []RetiredKey {
 	previous := a.macs.keys.Load()
 	// Other aggregators may lack the new key, unless this one is late.
@@ -48,9 +48,12 @@ func (a *Aggregator) SetRetiredKeys(retired []RetiredKey) {
 	a.macs.setKeys(a.macs.keys.Load().currentKey, retired)
 }
 
-// SetMissedRotation records that this aggregator may never have had a key that was retired at or before position.
-// In a round that opened earlier, it then leaves the tickets that it cannot verify to other aggregators.
-func (a *Aggregator) SetMissedRotation(position uint64) { a.missedRotationPosition.Store(position) }
+// SetMissedRotation records that this aggregator may never have had a key that was replaced at or before ledger time timeMs.
+// The others adopt its successor within adoptionTimeMs, and issue tickets with it for as long again. In a round that
+// opens before then, this aggregator leaves the tickets that it cannot verify to them.
+func (a *Aggregator) SetMissedRotation(timeMs int64) {
+	a.macs.missedKeyEndTimeMs.Store(timeMs + 2*adoptionTimeMs)
+}
 
 func (a *authenticator) setKeys(current [32]byte, retired []RetiredKey) {
 	keys := &macKeys{current: newMACPool(current), currentKey: current, retired: retired}
@@ -92,10 +95,20 @@ func (a *Aggregator) hasValidTicket(upload *protocol.Upload, device protocol.ID)
 	return false
 }
 
-func (a *Aggregator) refuseTicket(upload *protocol.Upload) *protocol.Refusal {
+// checkTicket makes a refusal final only after a new quorum read, which brings every secret that the issuer can have had.
+func (a *Aggregator) checkTicket(upload *protocol.Upload, device protocol.ID) *protocol.Refusal {
+	if a.hasValidTicket(upload, device) {
+		return nil
+	}
+	if !a.replicator.AwaitQuorumRead(a.config.Environment.ReadClock(), func(view.Presence) bool { return true }) {
+		return newTemporaryRefusal(protocol.CodeStaleView, "this aggregator cannot confirm that it has the latest ticket key")
+	}
+	if a.hasValidTicket(upload, device) {
+		return nil
+	}
 	round := a.config.View.GetStudy(upload.Study).GetLastRound()
-	if round.GetNumber() == upload.Round && round.GetOpenPosition() < a.missedRotationPosition.Load() {
-		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator may lack the ticket's key, because the secret was rotated during the round")
+	if round.GetNumber() == upload.Round && round.GetOpenTimeMs() < a.macs.missedKeyEndTimeMs.Load() {
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator may lack the ticket's key, because the secret was rotated recently")
 	}
 	return newRefusal(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
 }

@@ -18,8 +18,10 @@ func TestEarlierDeviceSkipsAModelWithNarrowConstants(t *testing.T) {
 	for encodings, expectedKind := range map[protocol.Encodings]string{protocol.AllEncodings: "", 0: upgradeRequiredKind} {
 		task, err := f.loadTask(t.Context(), r, encodings)
 		require.NoError(t, err)
-		assignment, err := protocol.ParseAssignment(append(new(protocol.Assignment).AppendPrefix(nil), task...))
+		prefix := (&protocol.StudyOutcome{Assignment: new(protocol.Assignment)}).AppendPrefix(new(protocol.SessionReply).AppendHeader(nil), len(task))
+		reply, err := protocol.ParseSessionReply(append(prefix, task...))
 		require.NoError(t, err)
+		assignment := reply.Outcomes[0].Assignment
 		require.Equal(t, expectedKind, assignment.QueryKind)
 		require.Equal(t, expectedKind == "", len(assignment.Model) > valueCount)
 	}

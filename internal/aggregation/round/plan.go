@@ -2,72 +2,80 @@ package round
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	// planLifetimeMs is how long a plan applies while its study does not change.
+	// planLifetimeMs is how long a studyPlan applies while its study does not change.
 	planLifetimeMs    = 250
 	maxLoadLifetimeMs = 10_000
+	// A local plan reads every mandate, so it lasts another millisecond for each mandatesPerLifetimeMs of them.
+	mandatesPerLifetimeMs = 100
 	// minCohortFactor times a study's minimum contributor count is the least that a shortage leaves it, to allow for dropout.
 	minCohortFactor = 3
-	// An outage affects more than 1/outageDivisor of a round's duration or cohort. Lesser interruptions may happen in every round.
-	outageDivisor = 50
 )
 
-// studySchedule is one study's appointments, with the plan that they follow.
+// studySchedule holds this aggregator's measurements and caches for one study. No admission depends on them.
 type studySchedule struct {
-	*schedule.Schedule
 	plan atomic.Pointer[studyPlan]
 	// meanTransferBytes is the size of a download and an upload, which depends on the model, the terms and the devices.
 	meanTransferBytes atomic.Int64
-	// unavailableCount counts the latest round's check-ins for which this aggregator could not get the model or quota.
-	unavailableCount, outageEndMs atomic.Int64
-
-	// pushed belongs to BookingSync.
-	pushed pushedState
+	arrivals          arrivals
 
 	// mu serializes the replacement of plan.
-	mu               sync.Mutex
-	predictor        schedule.Predictor
-	hasFirstBookings bool
-	// load outlives a plan, because computing it reads every other study.
-	load         schedule.Load
-	loadExpiryMs int64
+	mu sync.Mutex
+	// load and localPlan outlive a studyPlan, because they read every study and every mandate.
+	load                            schedule.Load
+	localPlan                       rotation.Plan
+	loadExpiryMs, localPlanExpiryMs int64
 	// idleQueueEndMs is the latest time that this aggregator has named while the study opens no rounds.
 	idleQueueEndMs float64
 }
 
 // studyPlan is immutable.
 type studyPlan struct {
-	schedule.Plan
-	study         *fedfencev1.Study
-	allocation    schedule.Allocation
-	coveredCount  int
-	transferBytes int
+	study *fedfencev1.Study
+	// latest is the study's last round. It has a local plan if the ledger has none, or if the study opens no rounds.
+	latest     rotation.Round
+	demand     schedule.Demand
+	allocation schedule.Allocation
+	grantCount uint32
 	// serverCount is the number of ready aggregators, and at least 1.
-	serverCount int
+	serverCount uint32
+	// deviceFraction is the part of the devices that come to this aggregator.
+	deviceFraction float64
 	// guaranteedCount is the number of selections per round that this aggregator makes even on a congested link.
-	guaranteedCount int
+	guaranteedCount uint32
 	isRunning       bool
-	// isFull is set once the bookings show that the latest round has its cohort.
-	isFull   bool
-	expiryMs int64
+	// hasSecretCounts is the result of the function of that name, which parses the terms.
+	hasSecretCounts bool
+	expiryMs        int64
 }
 
-func (p *studyPlan) getDemand() schedule.Demand {
-	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: p.transferBytes}
+// getPublicCount returns the number of covered patients, or an upper bound if that would show how many have spent their budgets.
+func (p *studyPlan) getPublicCount() int {
+	if p.study.GetLastRound().GetEstimatesCount() {
+		return int(p.grantCount)
+	}
+	return int(p.latest.CoveredCount)
+}
+
+// hasSecretCounts reports whether appointments must not disclose exact counts of the study's patients or selections.
+func hasSecretCounts(study *fedfencev1.Study) bool {
+	return study.GetLastRound().GetEstimatesCount() || consent.RevealsEligibility(study.GetTerms())
+}
+
+// getDurationMs returns the duration of the next round.
+func getDurationMs(study *fedfencev1.Study) int64 {
+	return max(int64(consent.GetApprovedConfig(study).GetDurationMs()), 1)
 }
 
 // recordTransfer adds a selection to the moving average. Concurrent calls may lose a sample.
@@ -75,12 +83,6 @@ func (s *studySchedule) recordTransfer(transferBytes int) {
 	const sampleCount = 16
 	mean := cmp.Or(s.meanTransferBytes.Load(), int64(transferBytes))
 	s.meanTransferBytes.Store(mean + (int64(transferBytes)-mean)/sampleCount)
-}
-
-// estimateTransferBytes assumes the smallest encodings until the study's first selection here.
-func (s *studySchedule) estimateTransferBytes(study *fedfencev1.Study) int {
-	downloadBytes, updateBytes := tensor.EstimateTransferSizes(int(study.GetParameterCount()))
-	return cmp.Or(int(s.meanTransferBytes.Load()), downloadBytes+updateBytes)
 }
 
 func (a *Aggregator) findSchedule(studyID uint32) *studySchedule {
@@ -96,62 +98,46 @@ func (a *Aggregator) getOrAddSchedule(studyID uint32) *studySchedule {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.schedules[studyID] == nil {
-		a.schedules[studyID] = &studySchedule{Schedule: schedule.New(a.config.View.IterateCoverage(studyID))}
+		a.schedules[studyID] = new(studySchedule)
 	}
 	return a.schedules[studyID]
 }
 
-// GetSchedule returns a study's appointments, so that the caller can save and restore them.
-func (a *Aggregator) GetSchedule(studyID uint32) *schedule.Schedule {
-	return a.getOrAddSchedule(studyID).Schedule
-}
-
-// DiscardSchedule frees the appointments and the quota of a closed study without an open round.
-func (a *Aggregator) DiscardSchedule(study *fedfencev1.Study) {
-	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
-	// The plan stays, because it paces the devices that still check in.
-	s, _ := a.getPlan(study, timeMs)
-	s.Close()
+// DiscardStudy frees the quota and the measurements of a closed study without an open round.
+func (a *Aggregator) DiscardStudy(studyID uint32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.knownQuotas, study.GetId())
+	delete(a.knownQuotas, studyID)
+	delete(a.schedules, studyID)
 }
 
-// listSchedules returns the schedules in the order of their study IDs.
-func (a *Aggregator) listSchedules() (schedules []*studySchedule) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	for _, studyID := range slices.Sorted(maps.Keys(a.schedules)) {
-		schedules = append(schedules, a.schedules[studyID])
-	}
-	return schedules
+// PlanRound returns the plan of the study's next round, which its coordinator opens at timeMs.
+func (a *Aggregator) PlanRound(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan {
+	s := a.getOrAddSchedule(study.GetId())
+	s.mu.Lock()
+	p := a.newStudyPlan(s, study, timeMs)
+	s.mu.Unlock()
+	return schedule.ConvertPlanToProto(a.computePlan(p, timeMs), p.latest.GetNextDueMs(timeMs, getDurationMs(study)))
 }
 
-// updateCoverage passes a message that the view has applied on to the schedules.
-func (a *Aggregator) updateCoverage(message *fedfencev1.FollowResponse) {
-	if a.isInSnapshot = a.isInSnapshot || message.GetSnapshotStart(); a.isInSnapshot {
-		if a.isInSnapshot = message.Position == nil; !a.isInSnapshot {
-			timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
-			for _, s := range a.listSchedules() {
-				s.ReloadCoverage(timeMs)
-			}
-		}
-		return
+// computePlan returns the plan of the round after the study's last. p.latest must be that of the ledger.
+func (a *Aggregator) computePlan(p *studyPlan, timeMs int64) rotation.Plan {
+	previous, studyID := p.latest.Plan, p.study.GetId()
+	previous.MinTurnCount = max(previous.MinTurnCount, a.config.View.GetMinTurnCount(studyID))
+	if p.study.GetLastRound() == nil {
+		previous.AllowanceMs = rotation.MinAllowanceMs
 	}
-	updateMandate := func(studyID, mandate uint32) {
-		if s := a.findSchedule(studyID); s != nil {
-			if patient, ok := a.config.View.FindPatient(studyID, mandate, nil); ok {
-				s.SetCoverage(patient.Index, patient.CoverageEndMs)
-			}
-		}
+	patients := rotation.NewHistogram(previous)
+	a.config.View.VisitTurnCounts(studyID, previous.GetInitialTurnCount(), timeMs, patients.AddPatient)
+	cohortSize := p.study.GetConfig().GetCohortSize()
+	limits := rotation.Limits{
+		CohortSize: cohortSize, FullCohortSize: cohortSize, FirstOverbooking: p.allocation.FirstOverbooking,
+		HasSecretCounts: p.hasSecretCounts,
 	}
-	// A grant follows the end of the mandate that it supersedes.
-	for _, mandate := range message.GetEnded() {
-		updateMandate(mandate.GetStudyId(), mandate.GetIndex())
+	if p.allocation.Capacity < p.demand.DeviceCount {
+		limits.CohortSize = uint32(p.allocation.Capacity)
 	}
-	for _, mandate := range message.GetGranted() {
-		updateMandate(mandate.GetStudyId(), mandate.GetIndex())
-	}
+	return rotation.ComputePlan(previous, schedule.GetOutcome(p.study.GetLastRound()), patients, limits)
 }
 
 // getPlan returns the study's schedule and its current plan.
@@ -164,61 +150,55 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySched
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	previous := s.plan.Load()
-	if isCurrent(previous) || previous != nil && uint64(previous.Round) > study.GetLastRound().GetNumber() {
+	if isCurrent(previous) {
 		return s, previous
 	}
-	ready := a.config.View.GetPresence().RestrictToCoordinator(study.GetCoordinator()).ListReady()
-	p := &studyPlan{
-		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
-		study: study, coveredCount: s.GetStatus().CoveredCount, serverCount: max(len(ready), 1), transferBytes: s.estimateTransferBytes(study),
-		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN ||
-			consent.CheckOpensRounds(study, timeMs) == nil && !isPostponed(study, timeMs),
-	}
-	if !p.isRunning || study.GetStartTimeMs() > study.GetLastRound().GetCloseTimeMs() {
-		s.predictor.RecordPause()
-	}
-	p.HasUncountedTurns = slices.ContainsFunc(ready, view.Peer.RunsEarlierRelease)
-	if study.GetLastRound().GetEstimatesCount() {
-		p.PublicCount = max(a.config.View.CountGrants(study.GetId()), 1)
-	}
-	if p.OutageEndMs = a.findOutageEnd(s, study, timeMs); previous != nil && previous.Round != p.Round {
-		s.unavailableCount.Store(0)
-	}
-	if p.expiryMs = min(timeMs+planLifetimeMs, p.NextOpenMs); p.isRunning {
-		a.allocateCapacity(s, p, ready, timeMs)
-		if study.GetBenchmarkCluster() && p.Round <= 1 && !s.hasFirstBookings {
-			s.hasFirstBookings = true
-			a.addFirstBookings(s, study)
+	p := a.newStudyPlan(s, study, timeMs)
+	if study.GetLastRound().GetPlan() == nil || !p.isRunning {
+		if timeMs >= s.localPlanExpiryMs || previous.study != study {
+			s.localPlan, s.localPlanExpiryMs = a.computePlan(p, timeMs), p.expiryMs+int64(p.grantCount/mandatesPerLifetimeMs)
 		}
+		// Without a plan in the ledger, nothing measures a shortage.
+		p.latest.Plan, p.latest.HasShortage = s.localPlan, true
 	}
-	if p.isRunning || previous == nil {
-		s.SetPlan(p.Plan, timeMs)
-	}
-	status := s.GetStatus()
-	p.coveredCount, p.isFull = status.CoveredCount, status.SelectedCount >= p.CohortSize
 	s.plan.Store(p)
 	return s, p
 }
 
-// findOutageEnd returns the time since which the process has been able to select for the study.
-func (a *Aggregator) findOutageEnd(s *studySchedule, study *fedfencev1.Study, timeMs int64) int64 {
-	if timeMs-a.freshTimeMs.Load() > max(2*maxPushIntervalMs, int64(study.GetConfig().GetDurationMs())/outageDivisor) {
-		s.outageEndMs.Store(timeMs)
+// newStudyPlan requires s.mu.
+func (a *Aggregator) newStudyPlan(s *studySchedule, study *fedfencev1.Study, timeMs int64) *studyPlan {
+	ready := a.config.View.GetPresence().RestrictToCoordinator(study.GetCoordinator()).ListReady()
+	p := &studyPlan{
+		study: study, latest: schedule.ConvertRoundFromProto(study.GetLastRound()), demand: a.getDemand(study, timeMs), isRunning: isRunning(study, timeMs),
+		grantCount: uint32(a.config.View.CountGrants(study.GetId())), serverCount: uint32(max(len(ready), 1)), expiryMs: timeMs + planLifetimeMs,
 	}
-	return s.outageEndMs.Load()
+	if previous := s.plan.Load(); previous != nil && previous.study == study {
+		p.hasSecretCounts = previous.hasSecretCounts
+	} else {
+		p.hasSecretCounts = hasSecretCounts(study)
+	}
+	convertLimit := func(limit *fedfencev1.ResourceLimit) schedule.Limit {
+		return schedule.Limit{
+			Rate: limit.GetRate(), Saturated: time.Duration(limit.GetSaturatedMs()) * time.Millisecond,
+			Unsaturated: time.Duration(limit.GetUnsaturatedMs()) * time.Millisecond,
+		}
+	}
+	servers := make([]schedule.Server, 0, len(ready))
+	for _, peer := range ready {
+		servers = append(servers, schedule.Server{Name: peer.Name, CPU: convertLimit(peer.CPULimit), Link: convertLimit(peer.LinkLimit)})
+	}
+	if p.isRunning && p.demand.DeviceCount > 0 && timeMs >= s.loadExpiryMs {
+		s.load, s.loadExpiryMs = a.computeLoad(p, timeMs), timeMs+min(getDurationMs(study)/2, maxLoadLifetimeMs)
+	}
+	minCount := minCohortFactor * consent.GetSufficientCount(study)
+	p.allocation, p.guaranteedCount = schedule.AllocateCapacity(p.demand, int(minCount), s.load, servers), minCount/p.serverCount+1
+	p.deviceFraction = p.allocation.GetFraction(a.config.Name)
+	return p
 }
 
-func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) schedule.Timing {
-	round := study.GetLastRound()
-	times := schedule.RoundTimes{
-		Number: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), CloseMs: round.GetCloseTimeMs(),
-		IsOpen: round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN,
-	}
-	startMs := consent.GetEarliestOpenTime(study)
-	if isPostponed(study, timeMs) {
-		startMs = 0
-	}
-	return s.predictor.PredictTiming(times, startMs, int64(study.GetConfig().GetDurationMs()), timeMs)
+// isRunning reports whether the study has an open round, or is about to open one.
+func isRunning(study *fedfencev1.Study, timeMs int64) bool {
+	return study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil && !isPostponed(study, timeMs)
 }
 
 // isPostponed reports whether the study starts after more than a round's duration. It is then scheduled as a paused one, because
@@ -229,45 +209,30 @@ func isPostponed(study *fedfencev1.Study, timeMs int64) bool {
 	return delayMs > int64(study.GetConfig().GetDurationMs()) && (!study.GetBenchmarkCluster() || delayMs > maxBenchmarkDelayMs)
 }
 
-func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, ready []view.Peer, timeMs int64) {
-	convertLimit := func(limit *fedfencev1.ResourceLimit) schedule.Limit {
-		return schedule.Limit{
-			Rate: limit.GetRate(), Saturated: time.Duration(limit.GetSaturatedMs()) * time.Millisecond,
-			Unsaturated: time.Duration(limit.GetUnsaturatedMs()) * time.Millisecond,
-		}
+// getDemand assumes the smallest encodings until the study's first selection here.
+func (a *Aggregator) getDemand(study *fedfencev1.Study, timeMs int64) schedule.Demand {
+	last := schedule.ConvertRoundFromProto(study.GetLastRound())
+	downloadBytes, updateBytes := tensor.EstimateTransferSizes(int(study.GetParameterCount()))
+	demand := schedule.Demand{
+		Round:         last.PredictNextRound(consent.GetEarliestOpenTime(study), getDurationMs(study), timeMs),
+		DeviceCount:   min(int(study.GetConfig().GetCohortSize()), cmp.Or(int(last.CoveredCount), a.config.View.CountGrants(study.GetId()))),
+		TransferBytes: downloadBytes + updateBytes,
 	}
-	var servers []schedule.Server
-	for _, peer := range ready {
-		servers = append(servers, schedule.Server{Name: peer.Name, CPU: convertLimit(peer.CPULimit), Link: convertLimit(peer.LinkLimit)})
+	demand.Round.CohortSize = uint32(demand.DeviceCount) // The window must not shrink with the capacity that it determines.
+	if s := a.findSchedule(study.GetId()); s != nil {
+		demand.TransferBytes = cmp.Or(int(s.meanTransferBytes.Load()), demand.TransferBytes)
 	}
-	if p.coveredCount > 0 && (timeMs >= s.loadExpiryMs || s.load == schedule.Load{}) {
-		s.load, s.loadExpiryMs = a.computeLoad(p), timeMs+min(p.DurationMs/2, maxLoadLifetimeMs)
-	}
-	minCount := minCohortFactor * int(p.study.GetConfig().GetMinContributorCount())
-	p.allocation = schedule.AllocateCapacity(p.getDemand(), minCount, s.load, servers)
-	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/p.serverCount+1
+	return demand
 }
 
-func (a *Aggregator) computeLoad(p *studyPlan) schedule.Load {
-	studyIDs := a.config.View.ListLiveStudyIDs()
-	demands := append(make([]schedule.Demand, 0, len(studyIDs)), p.getDemand())
-	a.mu.RLock()
-	for _, studyID := range studyIDs {
-		if s := a.schedules[studyID]; s != nil && studyID != p.study.GetId() {
-			if other := s.plan.Load(); other != nil && other.isRunning {
-				demands = append(demands, other.getDemand())
-			}
+func (a *Aggregator) computeLoad(p *studyPlan, timeMs int64) schedule.Load {
+	demands := []schedule.Demand{p.demand}
+	for _, study := range a.config.View.ListLiveStudies() {
+		if study.GetId() != p.study.GetId() && isRunning(study, timeMs) {
+			demands = append(demands, a.getDemand(study, timeMs))
 		}
 	}
-	a.mu.RUnlock()
-	return schedule.ComputeLoad(demands[0], demands)
-}
-
-// addFirstBookings adds the appointments that a benchmark's devices have without a check-in.
-func (a *Aggregator) addFirstBookings(s *studySchedule, study *fedfencev1.Study) {
-	devices, config := a.config.View.ListFirstDevices(study.GetId()), study.GetConfig()
-	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, study.GetId(), config.GetCohortSize(), config.GetDurationMs(), len(devices), study.GetStartTimeMs())
-	first.AddBookings(s.Schedule, devices)
+	return schedule.ComputeLoad(p.demand, demands)
 }
 
 // GetMeter returns the meter of this aggregator's capacity, which the caller supplies with samples.
@@ -292,10 +257,20 @@ func (a *Aggregator) GetResourceLimits() (cpu, link *fedfencev1.ResourceLimit) {
 // GetCohortFraction returns the smallest fraction of a running study's cohort that the aggregators have capacity for.
 func (a *Aggregator) GetCohortFraction() float64 {
 	fraction := 1.0
-	for _, s := range a.listSchedules() {
-		if p := s.plan.Load(); p != nil && p.Capacity < p.getDemand().DeviceCount {
-			fraction = min(fraction, float64(p.Capacity)/float64(p.getDemand().DeviceCount))
+	for _, study := range a.config.View.ListLiveStudies() {
+		if capacity, deviceCount := a.getReducedCapacity(study); capacity > 0 {
+			fraction = min(fraction, float64(capacity)/float64(deviceCount))
 		}
 	}
 	return fraction
+}
+
+// getReducedCapacity returns the devices per round that all aggregators can serve for a study, and its demand. Both are 0 if they can serve all.
+func (a *Aggregator) getReducedCapacity(study *fedfencev1.Study) (capacity, deviceCount uint32) {
+	if timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock()); isRunning(study, timeMs) {
+		if _, p := a.getPlan(study, timeMs); p.allocation.Capacity < p.demand.DeviceCount {
+			return uint32(max(p.allocation.Capacity, 1)), uint32(p.demand.DeviceCount)
+		}
+	}
+	return 0, 0
 }

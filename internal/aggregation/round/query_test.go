@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -27,6 +28,18 @@ func TestUpdateFromTrainingIsRefusedInTheRoundOfAQuery(t *testing.T) {
 	requireRefusal(t, protocol.CodeBadSignature, f.sendScaledUpload(0, 1, 1, 0))
 	upload.QueryKind = "statistics/1"
 	require.Nil(t, f.HandleUpload(f.signUpload(upload, f.keys[0])))
+
+	sendUnsigned := func(queryKind string) *protocol.Refusal {
+		unsigned := f.newTicketedUpload(1, 1, 1)
+		unsigned.QueryKind = queryKind
+		parsed, err := protocol.ParseUpload(unsigned.Append(nil))
+		require.NoError(t, err)
+		parsed.ConnectionDevice = parsed.Key.Fingerprint()
+		return f.HandleParsedUpload(&parsed, retention.WrapBytes(parsed.Payload))
+	}
+	requireRefusal(t, protocol.CodeBadSignature, sendUnsigned(""))
+	requireRefusal(t, protocol.CodeBadSignature, sendUnsigned("evaluation/1"))
+	require.Nil(t, sendUnsigned("statistics/1"))
 }
 
 func (f *fixture) openChangedRound(change func(*fedfencev1.Study)) {

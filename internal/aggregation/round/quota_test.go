@@ -2,7 +2,6 @@ package round
 
 import (
 	"context"
-	"math"
 	"testing"
 	"time"
 
@@ -18,10 +17,8 @@ func TestBlockThatArrivesAfterItsReturnIsVoid(t *testing.T) {
 	_, r := f.getOpenRound(1)
 	returned := f.ReturnQuota(&fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1}).GetUsage()
 	for _, returnCount := range []uint32{0, returned.GetReturnCount()} {
-		r.addQuota(&fedfencev1.RequestQuotaResponse{SelectedLimit: 5, ReturnCount: &returnCount})
-		exhausted, refusal := r.trySelectMandate(0, openTimeMs)
-		require.Nil(t, refusal)
-		require.Equal(t, returnCount == 0, exhausted != nil)
+		r.addQuotaLocked(&fedfencev1.RequestQuotaResponse{SelectedLimit: 5, ReturnCount: &returnCount}, nil)
+		require.Equal(t, map[bool]protocol.RefusalCode{true: codeAwaitsQuota}[returnCount == 0], r.trySelectMandateLocked(0))
 	}
 }
 
@@ -45,29 +42,93 @@ func TestCheckInThatStallsAcrossRoundsBypassesNoQuota(t *testing.T) {
 	require.NotEmpty(t, code, "round 2 has no quota")
 }
 
-type unreachableCoordinator struct{ *fixture }
-
-func (unreachableCoordinator) RequestQuota(context.Context, *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
-	return nil, context.DeadlineExceeded
-}
-
-func TestUnreachableCoordinatorCountsAsAnOutage(t *testing.T) {
-	f := newSmallFixture(t)
-	f.openContendedRound(1)
-	f.config.Environment = unreachableCoordinator{f}
-	f.advanceTime(time.Second)
-	f.freshTimeMs.Store(math.MaxInt64)
-	_, refusal := f.sendCheckIn(f.newCheckIn(0, f.keys[0]))
-	require.Equal(t, protocol.CodeUnavailable, refusal.Code)
-	f.openContendedRound(2)
-	_, plan := f.getPlan(f.config.View.GetStudy(1), f.now.UnixMilli())
-	require.EqualValues(t, openTimeMs+1000, plan.OutageEndMs)
-}
-
 func TestAggregatorWithoutSavedStateOrAViewReportsLostState(t *testing.T) {
 	for _, hasSavedState := range []bool{false, true} {
 		a := New(Config{Cluster: cluster, View: view.New(), HasSavedState: hasSavedState})
 		usage := a.ReturnQuota(&fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1}).GetUsage()
 		require.Equal(t, !hasSavedState, usage.GetHasLostState())
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// distantEnvironment answers all calls for quota that are in progress after one roundTrip.
+type distantEnvironment struct {
+	*fixture
+	roundTrip time.Duration
+	tasks     []func(context.Context)
+	// onWait, if not nil, runs at the start of each wait.
+	onWait func()
+}
+
+func newDistantEnvironment(t *testing.T, roundTrip time.Duration) *distantEnvironment {
+	e := &distantEnvironment{fixture: newSmallFixture(t), roundTrip: roundTrip}
+	e.openContendedRound(1)
+	e.addStudy(2, 7)
+	e.config.Environment = e
+	return e
+}
+
+func (e *distantEnvironment) StartTask(task func(context.Context)) { e.tasks = append(e.tasks, task) }
+
+func (e *distantEnvironment) WaitForSignal(signal <-chan struct{}, timeout time.Duration) bool {
+	if e.onWait != nil {
+		e.onWait()
+	}
+	if !isClosed(signal) {
+		for e.advanceTime(min(timeout, e.roundTrip)); timeout >= e.roundTrip && len(e.tasks) > 0; e.tasks = e.tasks[1:] {
+			e.tasks[0](context.Background())
+		}
+	}
+	return isClosed(signal)
+}
+
+var dueStudies = []protocol.StudyCheckIn{{Study: 1, IsDue: true}, {Study: 2, IsDue: true}}
+
+func TestCheckInWaitsForTheQuotaOfAllItsStudiesAtOnce(t *testing.T) {
+	e := newDistantEnvironment(t, 200*time.Millisecond)
+	startTime := e.now
+	_, codes := e.sendSession(protocol.AlwaysOn, dueStudies...)
+	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: ""}, codes)
+	require.Equal(t, e.roundTrip, e.now.Sub(startTime))
+}
+
+func TestCheckInWithASelectionRepliesBeforeItsDeviceGivesUp(t *testing.T) {
+	e := newDistantEnvironment(t, time.Second)
+	e.sendSession(protocol.AlwaysOn, dueStudies[0])
+	startTime := e.now
+	_, codes := e.sendSession(protocol.AlwaysOn, dueStudies...)
+	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: protocol.CodeUnavailable}, codes)
+	require.Equal(t, maxQuotaWait, e.now.Sub(startTime))
+}
+
+func TestDeviceThatLeavesDuringItsWaitUsesNoQuota(t *testing.T) {
+	e := newDistantEnvironment(t, 200*time.Millisecond)
+	ctx, cancel := context.WithCancel(t.Context())
+	e.onWait = cancel
+	reply, _ := e.CheckInSession(ctx, e.newCheckIn(0, e.keys[0]))
+	require.False(t, reply.HasAssignment)
+	r := e.getRound(1)
+	require.Equal(t, []uint32{0, mandateCount, 0}, []uint32{r.selectedCount, r.selectedLimit, r.waitingCount})
+}
+
+func TestQuotaOfWaitingCheckInsOutlastsOnlyTheRecountsOfItsCoordinator(t *testing.T) {
+	for recountEpoch, expectedLimit := range map[uint64]uint32{1: 3, 2: 0} {
+		f := newSmallFixture(t)
+		f.openContendedRound(1)
+		_, r := f.getOpenRound(1)
+		recount := &fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1, Epoch: recountEpoch}
+		f.ReturnQuota(recount)
+		r.addQuotaLocked(&fedfencev1.RequestQuotaResponse{SelectedLimit: 5, ConfirmedLimit: 3, ReturnCount: new(uint32(0)), Epoch: 1}, nil)
+		require.Equal(t, expectedLimit, r.selectedLimit, "the recount has overtaken the block")
+		f.ReturnQuota(recount)
+		require.Equal(t, expectedLimit, r.selectedLimit, "the recount precedes the selections")
 	}
 }

@@ -35,10 +35,6 @@ func (r *round) refuseNotCovered(timeMs int64) *protocol.Refusal {
 	return r.refuseUntilNextRound(protocol.CodeNotCovered, "the key has no mandate with this index that covers the open round", timeMs)
 }
 
-func (r *round) refuseCohortFull(timeMs int64) *protocol.Refusal {
-	return r.refuseUntilNextRound(protocol.CodeCohortFull, "the cohort of the open round is full", timeMs)
-}
-
 func (r *round) refuseRoundClosed(timeMs int64) *protocol.Refusal {
 	return r.refuseUntilNextRound(protocol.CodeRoundClosed, "the round's upload deadline has passed", timeMs)
 }
@@ -55,27 +51,10 @@ func newRetryAppointment(minDelayMs, roundMs int64, fraction float64) protocol.A
 	return protocol.Appointment{DelayMs: uint32(minDelayMs + jitterMs), WindowMs: uint32(roundMs), RoundMs: uint32(roundMs)}
 }
 
-var outcomeMessages = map[protocol.RefusalCode]string{
-	protocol.CodeNoOpenRound: "the study has no open round",
-	protocol.CodeRoundClosed: "the round's upload deadline has passed, or is too near",
-	protocol.CodeNotCovered:  "the key has no mandate with this index that covers the open round",
-	protocol.CodeCohortFull:  "the cohort of the open round is full, or this aggregator has no capacity for more devices",
-	protocol.CodeNotDue:      "the patient's appointment is later",
-}
-
-// convertOutcome returns the refusal of a protocol.CheckIn.
-func convertOutcome(outcome protocol.StudyOutcome) *protocol.Refusal {
-	switch outcome.Code {
-	case protocol.CodeUnknownStudy:
-		return newRefusal(outcome.Code, "study %d does not exist", outcome.Study)
-	case protocol.CodeUnavailable:
-		return &protocol.Refusal{
-			Code: outcome.Code, Message: "this aggregator cannot fetch the round's model, or cannot reach its coordinator",
-			RetryAfterMs: minRetryMs + (int64(outcome.Appointment.DelayMs)-minRetryMs)%retryJitterMs,
-		}
-	default:
-		return &protocol.Refusal{
-			Code: outcome.Code, Message: outcomeMessages[outcome.Code], RetryAfterMs: int64(outcome.Appointment.DelayMs), Appointment: &outcome.Appointment,
-		}
+// refuseUnavailable returns the refusal of a check-in in which every due study has protocol.CodeUnavailable.
+func refuseUnavailable(appointment protocol.Appointment) *protocol.Refusal {
+	return &protocol.Refusal{
+		Code: protocol.CodeUnavailable, Message: "this aggregator cannot fetch the round's model, or cannot reach its coordinator",
+		RetryAfterMs: minRetryMs + (int64(appointment.DelayMs)-minRetryMs)%retryJitterMs,
 	}
 }

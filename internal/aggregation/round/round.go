@@ -3,12 +3,14 @@ package round
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -34,11 +36,13 @@ type round struct {
 	statisticScales     []float64
 	unfinishedTransfers *transferSet
 	exclusions          exclusionQueue
+	// unmirroredQuota is nil unless this process has granted itself a block that no other one knows.
+	unmirroredQuota atomic.Pointer[fedfencev1.SavedQuota]
 	// subtractionMutex serializes collections and exclusions, which release mu between subtractions. It is locked before mu.
 	subtractionMutex sync.Mutex
 
 	mu sync.Mutex
-	// closed is set by the first collection. The accepted set is final from then on.
+	// closed is set by the first collection. From then on, only requestedAdoptions extend the accepted set.
 	closed   bool
 	selected *roaring.Bitmap
 	// selectedCount may grow up to selectedLimit.
@@ -46,9 +50,22 @@ type round struct {
 	cohortFull                   bool
 	// returnCount is the number of times that the unused quota was returned.
 	returnCount uint32
+	// confirmedLimit is the part of selectedLimit that the coordinator of quotaEpoch does not take back.
+	confirmedLimit uint32
+	quotaEpoch     uint64
+	// quotaCall is nil unless one is in progress. waitingCount check-ins need its quota.
+	quotaCall    *quotaCall
+	waitingCount uint32
 
-	// refused has, by code, the selected mandates of which an upload was refused.
-	refused map[protocol.RefusalCode]*roaring.Bitmap
+	// tally counts only acknowledged uploads as accepted, and includes the adopted tallies.
+	tally *roundcount.Journal
+	// acknowledged are the mandates whose upload this process has acknowledged.
+	acknowledged roaring.Bitmap
+	// collected are the contributors at the last collection, which all covered the round in a view of collectedConfirmationTime.
+	collected                 *roaring.Bitmap
+	collectedConfirmationTime time.Time
+	// requestedAdoptions are the mandates whose copies a coordinator has asked for.
+	requestedAdoptions roaring.Bitmap
 
 	// arrivalCounts has the number of updates that were accepted in each tenth of the round.
 	arrivalCounts [10]uint32
@@ -71,43 +88,52 @@ type round struct {
 }
 
 type update struct {
-	entry          retention.Entry
-	weight         uint32
-	scaleExponent  uint8
-	indicatorShift int16
+	entry         retention.Entry
+	weight        uint32
+	scaleExponent uint8
+	indicator     int16
 	// statisticMagnitude is the magnitude of the update's StatisticChange, or the unlimited record count of an answer.
 	statisticMagnitude float32
-	// digest tells a repeated upload from a different one.
-	digest protocol.ID
 }
 
-func newRound(study *fedfencev1.Study, log *retention.Log) *round {
+func newRound(study *fedfencev1.Study, aggregatorName string, log *retention.Log) *round {
 	format := tensor.NewRoundFormat(study)
 	return &round{
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
-		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
+		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), tally: roundcount.NewJournal(aggregatorName),
 		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
-		unfinishedTransfers: new(transferSet),
+		unfinishedTransfers: new(transferSet), collected: roaring.New(),
 	}
 }
 
-// addUpdate retains a verified update and adds it to the sum.
-func (r *round) addUpdate(
-	upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, isClipped bool, statisticMagnitude float32, timeMs int64,
-) *protocol.Refusal {
-	indicatorShift := r.format.ComputeIndicatorShift(payload.GetParts())
+// addUpload is addUpdateLocked for a device's upload. It reports whether the same one was acknowledged before.
+func (r *round) addUpload(header *fedfencev1.UpdateHeader, payload *retention.Buffer, timeMs int64) (isAcknowledged bool, refusal *protocol.Refusal) {
+	indicator := r.format.ReadIndicator(payload.GetParts())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
-		return r.refuseRoundClosed(timeMs)
+		return false, r.refuseRoundClosed(timeMs)
 	}
-	if earlier, ok := r.updates[upload.Mandate]; ok {
-		if earlier.digest != digest {
-			return newRefusal(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", upload.Round)
+	if earlier, ok := r.updates[header.GetMandateIndex()]; ok {
+		// Comparing a rare repetition costs less than hashing every upload.
+		isEqual, err := r.log.IsEntryEqual(earlier.entry, payload)
+		if err != nil {
+			return false, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot read the mandate's earlier update")
 		}
-		return nil
+		if !isEqual || earlier.weight != header.GetWeight() || uint32(earlier.scaleExponent) != header.GetScaleExponent() {
+			return false, newRefusal(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", header.GetRound())
+		}
+		return r.acknowledged.Contains(header.GetMandateIndex()), nil
 	}
+	if refusal = r.addUpdateLocked(header, payload, indicator); refusal == nil {
+		r.countArrivalLocked(timeMs)
+	}
+	return false, refusal
+}
+
+// addUpdateLocked retains the first verified update of a mandate, and adds it to the sum.
+func (r *round) addUpdateLocked(header *fedfencev1.UpdateHeader, payload *retention.Buffer, indicator int16) *protocol.Refusal {
 	if r.failure != nil {
 		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
 	}
@@ -118,17 +144,21 @@ func (r *round) addUpdate(
 	if r.sum == nil {
 		r.sum = r.format.NewSum()
 	}
-	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, indicatorShift, statisticMagnitude, digest}
-	r.contributors.Add(upload.Mandate)
-	r.countArrivalLocked(timeMs)
-	if isClipped {
-		r.clipped.Add(upload.Mandate)
+	added := update{entry, header.GetWeight(), uint8(header.GetScaleExponent()), indicator, header.GetStatisticMagnitude()}
+	r.updates[header.GetMandateIndex()] = added
+	r.contributors.Add(header.GetMandateIndex())
+	if header.GetIsClipped() {
+		r.clipped.Add(header.GetMandateIndex())
 	}
-	r.pending = append(r.pending, tensor.WeightedUpdate{Parts: payload.GetParts(), ScaleExponent: upload.ScaleExponent, Weight: int64(upload.Weight)})
-	if !entry.IsUncopied() || len(r.pending) == tensor.MaxBatchLength || len(r.pending)*payload.GetSize() >= maxPendingBytes {
+	parts, isStable := r.log.FindStableParts(entry)
+	if !isStable {
+		parts = payload.GetParts()
+	}
+	r.pending = append(r.pending, tensor.WeightedUpdate{Parts: parts, ScaleExponent: added.scaleExponent, Weight: int64(added.weight)})
+	if !isStable || len(r.pending) == tensor.MaxBatchLength || len(r.pending)*payload.GetSize() >= maxPendingBytes {
 		r.addPendingUpdates()
 	}
-	r.totalWeight += uint64(upload.Weight)
+	r.totalWeight += uint64(added.weight)
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -51,11 +51,12 @@ func TestSessionServesAllStudiesAndNamesTheLatestGrant(t *testing.T) {
 	reply, codes := f.sendSession(protocol.AlwaysOn, studies...)
 	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: "", 4: protocol.CodeNotCovered, 5: protocol.CodeUnknownStudy}, codes)
 	require.EqualValues(t, 900, reply.GrantPosition, "a grant in a study that the device does not know")
-	require.Equal(t, f.macs.computeTicket(f.keys[0].PublicKey().Fingerprint(), 2, 1, 0, openTimeMs), reply.Outcomes[1].Assignment.Ticket)
+	second := reply.Outcomes[slices.IndexFunc(reply.Outcomes, func(o protocol.StudyOutcome) bool { return o.Study == 2 })]
+	require.Equal(t, f.macs.computeTicket(f.keys[0].PublicKey().Fingerprint(), 2, 1, 0, openTimeMs), second.Assignment.Ticket)
 
 	_, codes = f.sendSession(protocol.AlwaysOn, studies[:2]...)
 	require.Equal(t, map[uint32]protocol.RefusalCode{1: "", 2: ""}, codes, "the reply was lost")
-	_, codes = f.sendSession(protocol.AlwaysOn, protocol.StudyCheckIn{Study: 2, AppointmentProof: reply.Outcomes[1].Appointment.Proof}, protocol.StudyCheckIn{Study: 4})
+	_, codes = f.sendSession(protocol.AlwaysOn, protocol.StudyCheckIn{Study: 2, AppointmentProof: second.Appointment.Proof}, protocol.StudyCheckIn{Study: 4})
 	require.Empty(t, codes, "the device has had its turn")
 
 	_, refusal := f.CheckInSession(t.Context(), &protocol.SessionCheckIn{Key: f.keys[1].PublicKey(), Proof: reply.Token[:]})
@@ -93,6 +94,38 @@ func TestSessionIsRefusedIfOnlyAnotherAggregatorCanServeIt(t *testing.T) {
 	require.Equal(t, map[uint32]protocol.RefusalCode{1: protocol.CodeUnavailable, 3: protocol.CodeNotCovered}, codes)
 }
 
+// changePlan replaces the plan of the open round of study 1.
+func (f *fixture) changePlan(change func(*fedfencev1.RoundPlan)) {
+	study := proto.CloneOf(f.config.View.GetStudy(1))
+	change(study.GetLastRound().GetPlan())
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
+}
+
+func TestLongWindowLeavesRoomForDevicesThatAreRarelyAwake(t *testing.T) {
+	for stayMs, expectedCount := range map[uint32]int{protocol.AlwaysOn: 0, durationMs: 1} {
+		f := newSmallFixture(t)
+		f.openContendedRound(1)
+		f.changePlan(func(plan *fedfencev1.RoundPlan) { plan.HasLongWindow = true })
+		_, codes := f.sendSession(stayMs, protocol.StudyCheckIn{Study: 1})
+		require.Len(t, codes, expectedCount, "stayMs %d", stayMs)
+		f.advanceTime(time.Second)
+		_, codes = f.sendSession(stayMs, protocol.StudyCheckIn{Study: 1})
+		require.Equal(t, map[uint32]protocol.RefusalCode{1: ""}, codes, "the round is behind its window")
+	}
+}
+
+func TestPlanLimitsTheCohortBelowTheQuota(t *testing.T) {
+	f := newSmallFixture(t)
+	f.openContendedRound(1)
+	f.changePlan(func(plan *fedfencev1.RoundPlan) { plan.CohortSize = 1 })
+	var codes []protocol.RefusalCode
+	for _, mandate := range []uint32{0, 1, 0} {
+		_, code := f.requestAppointment(mandate, f.keys[mandate], nil)
+		codes = append(codes, code)
+	}
+	require.Equal(t, []protocol.RefusalCode{"", protocol.CodeCohortFull, ""}, codes)
+}
+
 func TestPhoneIsSelectedLateInARoundIfItCanFinish(t *testing.T) {
 	for workMs, expected := range map[uint32]protocol.RefusalCode{0: "", durationMs / 20: "", durationMs / 5: protocol.CodeRoundClosed} {
 		f := newSmallFixture(t)
@@ -117,8 +150,8 @@ func TestCohortOfAPausedStudyReachesAnyQuery(t *testing.T) {
 	const cohortSize, roundMs = 3000, 30_000
 	for presentCount, coveredCount := range map[int]int{cohortSize: cohortSize, 4000: 50_000, 17_000: 50_000, 50_000: 50_000} {
 		s, p := new(studySchedule), &studyPlan{
-			Plan:  schedule.Plan{Timing: schedule.Timing{DurationMs: roundMs, PeriodMs: roundMs}, CohortSize: cohortSize},
-			study: &fedfencev1.Study{State: fedfencev1.StudyState_STUDY_STATE_PAUSED}, coveredCount: coveredCount, serverCount: 1,
+			latest: rotation.Round{Plan: rotation.Plan{CoveredCount: uint32(coveredCount)}}, serverCount: 1,
+			study: &fedfencev1.Study{State: fedfencev1.StudyState_STUDY_STATE_PAUSED, Config: &fedfencev1.RoundConfig{DurationMs: roundMs, CohortSize: cohortSize}},
 		}
 		// arrivals lists the devices by the second of their check-in.
 		arrivals := make(map[int64][]int)

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -61,6 +62,8 @@ func (r *round) processExclusions() {
 func (r *round) excludeUpdateLocked(mandate uint32) {
 	if r.contributors.CheckedRemove(mandate) {
 		r.excluded.Add(mandate)
+		r.tally.AddMandate(roundcount.Accepted, mandate)
+		r.tally.AddMandate(roundcount.Excluded, mandate)
 		r.unsubtracted = append(r.unsubtracted, mandate)
 		r.totalWeight -= uint64(r.updates[mandate].weight)
 	}

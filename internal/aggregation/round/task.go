@@ -3,6 +3,7 @@ package round
 import (
 	"context"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -28,31 +29,44 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.
 	r.taskMutex.Lock()
 	defer r.taskMutex.Unlock()
 	if cached.Load() == nil {
-		download := tensor.NewDownloadFormat(r.format, r.config.GetCohortSize(), tensor.DecayFedAdam(r.config.GetFedAdam(), r.info.GetParentVersion()))
-		if cached != &r.roundedTask {
-			download.NoiseDeviation = 0
+		task, err := r.buildTask(model, cached == &r.roundedTask)
+		if err != nil {
+			return nil, err
 		}
-		task := protocol.Task{
-			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
-			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
-			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
-			ParameterCount: uint32(r.parameterCount), ClipNorm: r.format.ClipNorm, MaxWeight: r.format.MaxWeight,
-			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, HasClippingIndicator: r.format.HasClippingIndicator,
-			LearningRate: r.config.GetDeviceLearningRate(), Model: download.EncodeDownload(query.ConvertPersistentResult(tensor.RemoveQueryResult(model))),
-		}
-		if query := r.info.GetQuery(); query != nil {
-			task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()
-		}
-		if r.info.GetQuery().GetPersistent() {
-			if task.Model, err = tensor.MarkPersistentQuery(task.Model); err != nil {
-				return nil, err
-			}
-		}
-		if cached != &r.roundedTask && tensor.HasNarrowConstants(model) {
-			task.QueryKind, task.QueryDefinition, task.Model = upgradeRequiredKind, []byte("{}"), nil
-		}
-		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
 		cached.Store(new(task.Append(nil)))
 	}
 	return *cached.Load(), nil
+}
+
+// BuildTask returns what a device with all encodings gets in the study's last round. model is the file of the round's parent version.
+func BuildTask(study *fedfencev1.Study, model []byte) (*protocol.Task, error) {
+	return newRound(study, "", nil).buildTask(model, true)
+}
+
+func (r *round) buildTask(model []byte, acceptsRoundedModels bool) (_ *protocol.Task, err error) {
+	download := tensor.NewDownloadFormat(r.format, r.config.GetCohortSize(), tensor.DecayFedAdam(r.config.GetFedAdam(), r.info.GetParentVersion()))
+	if !acceptsRoundedModels {
+		download.NoiseDeviation = 0
+	}
+	task := protocol.Task{
+		Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
+		TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
+		ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
+		ParameterCount: uint32(r.parameterCount), ClipNorm: r.format.ClipNorm, MaxWeight: r.format.MaxWeight,
+		Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, HasClippingIndicator: r.format.HasClippingIndicator,
+		LearningRate: r.config.GetDeviceLearningRate(), Model: download.EncodeDownload(query.ConvertPersistentResult(tensor.RemoveQueryResult(model))),
+	}
+	if query := r.info.GetQuery(); query != nil {
+		task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()
+	}
+	if r.info.GetQuery().GetPersistent() {
+		if task.Model, err = tensor.MarkPersistentQuery(task.Model); err != nil {
+			return nil, err
+		}
+	}
+	if !acceptsRoundedModels && tensor.HasNarrowConstants(model) {
+		task.QueryKind, task.QueryDefinition, task.Model = upgradeRequiredKind, []byte("{}"), nil
+	}
+	copy(task.TermsHash[:], r.info.GetTerms().GetHash())
+	return &task, nil
 }

@@ -23,7 +23,7 @@ func TestShareDistinguishesUnfinishedTransfersFromDropouts(t *testing.T) {
 			require.Nil(t, f.HandleUpload(body))
 		}
 	}
-	reply, refusal := f.CheckIn(t.Context(), f.newCheckIn(lateDownload, f.keys[lateDownload]).Append(nil))
+	reply, refusal := f.CheckInSession(t.Context(), f.newCheckIn(lateDownload, f.keys[lateDownload]))
 	require.Nil(t, refusal)
 	require.Equal(t, 6500*time.Millisecond, reply.Downloads[0].RemainingTime)
 	reply.Downloads[0].ReportLate()

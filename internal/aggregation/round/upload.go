@@ -2,12 +2,10 @@ package round
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -28,8 +26,8 @@ func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
 	return a.recordUploadRefusal(&upload, refusal)
 }
 
-// HandleUpload verifies an upload request body and adds its update to the round's sum.
-// A refused upload changes nothing. body is not used after the call.
+// HandleUpload verifies an upload request body, adds its update to the round's sum, and waits for its mirror.
+// Any refusal but ErrOutcomeUnknown changes nothing. body is not used after the call.
 func (a *Aggregator) HandleUpload(body []byte) *protocol.Refusal {
 	upload, err := protocol.ParseUpload(body)
 	if err != nil {
@@ -50,14 +48,12 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	}
 	r.unfinishedTransfers.removeMandate(upload.Mandate)
 	upload.QueryKind = r.info.GetQuery().GetKind()
-	// The hash comes first, because it is slow enough to load the payload into the cache at no cost.
-	signed := upload.EncodeSignedMessage(a.config.Cluster, upload.HashPayload(payload.GetParts()))
 	isValid, isClipped := r.format.MeasureNorm(payload.GetParts(), upload.ScaleExponent)
 	if !isValid {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
 	}
-	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
-		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
+	if !upload.IsAuthentic(a.config.Cluster, payload.GetParts(), a.VerifySignature) {
+		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update, or is absent on a connection that the key has not authenticated")
 	}
 	statisticMagnitude, err := a.measureStatistics(r, payload.GetParts())
 	if err != nil {
@@ -69,20 +65,29 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	if refusal != nil {
 		return refusal
 	}
-	digest := sha256.Sum256(signed)
-	return r.addUpdate(upload, payload, protocol.ID(digest[:]), isClipped, statisticMagnitude, timeMs)
+	if !a.replicator.CanMirror() {
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot reach another one to mirror the update")
+	}
+	header := &fedfencev1.UpdateHeader{
+		StudyId: upload.Study, Round: upload.Round, MandateIndex: upload.Mandate, Weight: upload.Weight, ScaleExponent: uint32(upload.ScaleExponent),
+		IsClipped: isClipped, StatisticMagnitude: statisticMagnitude, PayloadSize: uint32(payload.GetSize()),
+	}
+	if isAcknowledged, refusal := r.addUpload(header, payload, timeMs); isAcknowledged || refusal != nil {
+		return refusal
+	}
+	return a.confirmUpload(r, mirror.Copy{Header: header, PayloadParts: payload.GetParts()})
 }
 
 // admitUpload makes every check that does not need the payload's content.
 func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*round, *protocol.Refusal) {
-	timeMs, refusal := a.CheckAdmission()
-	if refusal != nil {
+	if _, refusal := a.CheckAdmission(); refusal != nil {
 		return nil, refusal
 	}
 	device := upload.Key.Fingerprint()
-	if !a.hasValidTicket(upload, device) {
-		return nil, a.refuseTicket(upload)
+	if refusal := a.checkTicket(upload, device); refusal != nil {
+		return nil, refusal
 	}
+	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(upload.Study)
 	if refusal := checkRoundNumber(study, r, upload.Round); refusal != nil {
 		return nil, refusal
@@ -130,8 +135,8 @@ func checkRoundNumber(study *fedfencev1.Study, open *round, number uint64) *prot
 
 // recordUploadRefusal notes, for the round's counts, a refused upload of a selected device. It returns refusal.
 func (a *Aggregator) recordUploadRefusal(upload *protocol.Upload, refusal *protocol.Refusal) *protocol.Refusal {
-	if refusal == nil {
-		return nil
+	if refusal == nil || refusal == ErrOutcomeUnknown {
+		return refusal
 	}
 	r := a.getRound(upload.Study)
 	if r == nil || r.info.GetNumber() != upload.Round || !a.hasValidTicket(upload, upload.Key.Fingerprint()) {
@@ -139,9 +144,6 @@ func (a *Aggregator) recordUploadRefusal(upload *protocol.Upload, refusal *proto
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.refused[refusal.Code] == nil {
-		r.refused[refusal.Code] = roaring.New()
-	}
-	r.refused[refusal.Code].Add(upload.Mandate)
+	r.tally.AddRefusal(string(refusal.Code), upload.Mandate)
 	return refusal
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 )
 
-// usedTokens holds the unexpired standby tokens that this aggregator has seen. Tokens are not encrypted
+// usedTokens holds the unexpired tokens that this aggregator has seen. Tokens are not encrypted
 // by TLS, and the replies to repeated offers of one would show the phases of its study's rounds.
 type usedTokens struct {
 	mu sync.Mutex
@@ -16,12 +16,11 @@ type usedTokens struct {
 	prefixes map[int64]map[uint64]struct{}
 }
 
-// redeemToken reports whether token, which was parsed from encrypted, is valid at nowMs. A standby token is
-// valid once. The token of a turn stays valid, so that its retries keep their priority on a congested link.
-func (u *usedTokens) redeemToken(token schedule.Token, encrypted []byte, nowMs int64, durationMs uint32) bool {
-	expiryMs, isCurrent := token.GetExpiry(nowMs, durationMs)
-	if !isCurrent || !token.IsStandby {
-		return isCurrent
+// redeemToken reports whether token, which was parsed from encrypted, is valid at nowMs. A token is valid once.
+func (u *usedTokens) redeemToken(token schedule.Token, encrypted []byte, nowMs int64) bool {
+	expiryMs, isCurrent := token.GetExpiry(nowMs)
+	if !isCurrent {
+		return false
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -1,9 +1,14 @@
 package schedule
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 )
 
 const (
@@ -13,7 +18,7 @@ const (
 	sufficientSaturatedTime = 5 * time.Second
 	// overbookingFactor is the cost of a round with its standby devices, relative to that of its cohort.
 	overbookingFactor = 1.18
-	// probeFactor books slightly above a limit, so that a resource stays saturated while the shortage lasts.
+	// probeFactor invites slightly above a limit, so that a resource stays saturated while the shortage lasts.
 	probeFactor = 1.05
 	// assumedConnectionRate per second is what an aggregator with four cores can accept. It applies before any measurement.
 	assumedConnectionRate = 4500
@@ -29,7 +34,8 @@ type Server struct {
 
 // Demand is the load that one study asks for.
 type Demand struct {
-	Timing
+	// Round is any of its rounds.
+	Round rotation.Round
 	// DeviceCount is the number of selections in a round with a full cohort.
 	DeviceCount int
 	// TransferBytes is the size of one download and one upload.
@@ -37,7 +43,7 @@ type Demand struct {
 }
 
 // getUsableRate returns the rate that a study with the given round duration may plan with. Appointments stay
-// below the limit, so only booking above it can show that capacity has returned: the rate doubles in
+// below the limit, so only inviting above it can show that capacity has returned: the rate doubles in
 // the first round without saturation, and is 16 times the limit after the second.
 func (l *Limit) getUsableRate(duration time.Duration) float64 {
 	if l.Rate == 0 || l.Saturated < min(max(time.Duration(minSaturatedFraction*float64(duration)), minSaturatedTime), sufficientSaturatedTime) {
@@ -47,15 +53,42 @@ func (l *Limit) getUsableRate(duration time.Duration) float64 {
 	return probeFactor * l.Rate * math.Exp2(roundCount*roundCount)
 }
 
+// Unlimited is the capacity of aggregators that have not been saturated.
+const Unlimited = math.MaxInt32
+
+// computeFirstOverbooking returns how many cohorts a study's first round invites, since its attendance is unknown.
+// assumedLoad is the part of assumedConnectionRate that all cohorts need during the study's window.
+func computeFirstOverbooking(assumedLoad float64, durationMs int64) float64 {
+	// The aggregators stay half idle above minOverbooking. A round below shortRoundMs has less time to absorb a burst.
+	const minOverbooking, maxOverbooking, shortRoundMs = 2.3, 15, 5000
+	idleOverbooking := min(float64(durationMs)/shortRoundMs, 1) / (2 * assumedLoad)
+	return min(max(min(minOverbooking, 1/assumedLoad), idleOverbooking), maxOverbooking)
+}
+
+func (l *Limit) isSaturated(duration time.Duration) bool {
+	return !math.IsInf(l.getUsableRate(duration), 1) && 2*l.Unsaturated < duration
+}
+
 // Allocation is one study's share of the aggregators. It is immutable.
 type Allocation struct {
 	// Capacity is a number of devices per round, or Unlimited.
 	Capacity int
-	// AssumedLoad is the part of assumedConnectionRate that all cohorts need during the study's window.
-	AssumedLoad float64
-	names       []string
-	// bounds holds the cumulative weights of names.
-	bounds []float64
+	// FirstOverbooking is that of rotation.Limits.
+	FirstOverbooking float64
+	shares           []serverShare
+}
+
+type serverShare struct {
+	name     string
+	nameHash uint64
+	weight   float64
+	// isSaturated is set if a resource has been saturated within the last half round.
+	isSaturated bool
+}
+
+func (a *Allocation) addShare(name string, weight float64, isSaturated bool) {
+	hash := sha256.Sum256([]byte(name))
+	a.shares = append(a.shares, serverShare{name, binary.BigEndian.Uint64(hash[:]), min(weight, math.MaxFloat32), isSaturated})
 }
 
 // Load is what all studies need per second during one study's window, if their cohorts are full.
@@ -65,12 +98,12 @@ type Load struct{ checkInRate, cpuRate, linkRate float64 }
 func ComputeLoad(study Demand, demands []Demand) (load Load) {
 	var timesMs [windowSampleCount]int64
 	for i := range timesMs {
-		timesMs[i] = study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
+		timesMs[i] = study.Round.DueMs + int64(2*i+1)*study.Round.GetWindowMs()/(2*windowSampleCount)
 	}
 	for _, d := range demands {
-		startMs, lengthMs, overlapCount := d.getWindowTime(1, 0), max(d.getWindowMs(), 1), 0
+		startMs, lengthMs, periodMs, overlapCount := d.Round.DueMs, d.Round.GetWindowMs(), d.Round.GetPeriodMs(), 0
 		for _, timeMs := range timesMs {
-			if ((timeMs-startMs)%d.PeriodMs+d.PeriodMs)%d.PeriodMs < lengthMs {
+			if ((timeMs-startMs)%periodMs+periodMs)%periodMs < lengthMs {
 				overlapCount++
 			}
 		}
@@ -87,19 +120,20 @@ func ComputeLoad(study Demand, demands []Demand) (load Load) {
 func AllocateCapacity(study Demand, minCount int, load Load, servers []Server) Allocation {
 	// fractions holds the part of the whole demand that each server could serve alone.
 	fractions := make([]float64, len(servers))
-	duration, total := time.Duration(study.DurationMs)*time.Millisecond, 0.0
+	duration, total := time.Duration(study.Round.DurationMs)*time.Millisecond, 0.0
 	for i, server := range servers {
 		fractions[i] = min(server.CPU.getUsableRate(duration)/load.cpuRate, server.Link.getUsableRate(duration)/load.linkRate)
 		total += fractions[i]
 	}
-	a := Allocation{Capacity: Unlimited, AssumedLoad: load.checkInRate / assumedConnectionRate / float64(max(len(servers), 1))}
+	assumedLoad := load.checkInRate / assumedConnectionRate / float64(max(len(servers), 1))
+	a := Allocation{Capacity: Unlimited, FirstOverbooking: computeFirstOverbooking(assumedLoad, study.Round.DurationMs)}
 	if len(servers) > 0 && total < overbookingFactor {
 		a.Capacity = max(int(total*float64(study.DeviceCount)), minCount)
 	}
-	level, bound := findEqualShare(fractions), 0.0
+	level := findEqualShare(fractions)
+	a.shares = slices.Grow(a.shares, len(servers))
 	for i, server := range servers {
-		bound += min(fractions[i], level)
-		a.names, a.bounds = append(a.names, server.Name), append(a.bounds, bound)
+		a.addShare(server.Name, min(fractions[i], level), server.CPU.isSaturated(duration) || server.Link.isSaturated(duration))
 	}
 	return a
 }
@@ -117,11 +151,42 @@ func findEqualShare(fractions []float64) float64 {
 	return math.Inf(1)
 }
 
-// ChooseServer returns the name of the aggregator for a draw, or "" if none is ready.
-func (a Allocation) ChooseServer(draw Draw) string {
-	if len(a.names) == 0 {
-		return ""
+// GetFraction returns the part of the devices whose appointments name an aggregator, or 1 for an unknown name.
+func (a Allocation) GetFraction(name string) float64 {
+	var weight, totalWeight float64
+	for _, share := range a.shares {
+		if totalWeight += share.weight; share.name == name {
+			weight = share.weight
+		}
 	}
-	index, _ := slices.BinarySearch(a.bounds, draw.Server*a.bounds[len(a.bounds)-1])
-	return a.names[index]
+	if weight == 0 {
+		return 1
+	}
+	return weight / totalWeight
+}
+
+// ChooseServer returns the name of the aggregator for a draw, or "" if none is ready.
+func (a Allocation) ChooseServer(draw Draw) string { return a.chooseShare(draw).name }
+
+// chooseShare uses weighted rendezvous hashing, so a change of the aggregators or their capacities moves few devices away from their tickets.
+func (a Allocation) chooseShare(draw Draw) (chosen serverShare) {
+	minScore := math.Inf(1)
+	for _, share := range a.shares {
+		uniform := float64(rand.NewPCG(share.nameHash, math.Float64bits(draw.Server)).Uint64()) / (1 << 64)
+		if score := -math.Log(uniform) / share.weight; score < minScore || chosen.name == "" {
+			chosen, minScore = share, score
+		}
+	}
+	return chosen
+}
+
+// ChooseRedirect returns the aggregator of a device that has reached the named one by an outdated
+// appointment, or "". It costs a second connection, so it applies only from a saturated aggregator to one that is not.
+func (a Allocation) ChooseRedirect(name string, computeDraw func() Draw) string {
+	if slices.ContainsFunc(a.shares, func(share serverShare) bool { return share.name == name && share.isSaturated }) {
+		if chosen := a.chooseShare(computeDraw()); !chosen.isSaturated {
+			return chosen.name
+		}
+	}
+	return ""
 }

@@ -1,12 +1,15 @@
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 )
 
 const (
@@ -16,7 +19,7 @@ const (
 )
 
 func newDemand(deviceCount int, nextOpenMs int64) Demand {
-	return Demand{Timing: Timing{NextOpenMs: nextOpenMs, DurationMs: 10_000, PeriodMs: 10_000}, DeviceCount: deviceCount}
+	return Demand{Round: rotation.Round{Plan: rotation.Plan{CohortSize: math.MaxUint32}, DueMs: nextOpenMs, DurationMs: 10_000}, DeviceCount: deviceCount}
 }
 
 func newSaturatedServer(name string, rate float64) Server {
@@ -24,10 +27,10 @@ func newSaturatedServer(name string, rate float64) Server {
 }
 
 func TestShortageShrinksOverlappingCohortsEqually(t *testing.T) {
-	// The first three studies ask for 1,884 devices per second together. The last has its window to itself.
+	// The first three studies ask for 1,800 devices per second together. The last has its window to itself.
 	demands := []Demand{newDemand(6000, 0), newDemand(2000, 0), newDemand(100, 0), newDemand(1000, 5000)}
 	servers := []Server{newSaturatedServer("a", 300), newSaturatedServer("b", 105)}
-	for i, expected := range []int{1290, 430, 60, Unlimited} {
+	for i, expected := range []int{1350, 450, 60, Unlimited} {
 		require.InDelta(t, expected, AllocateCapacity(demands[i], 60, ComputeLoad(demands[i], demands), servers).Capacity, 1)
 	}
 }
@@ -41,13 +44,15 @@ func TestBriefOrPastSaturationReducesNoCohort(t *testing.T) {
 
 func TestSlowAggregatorGetsFewerDevices(t *testing.T) {
 	demands := []Demand{newDemand(4000, 0)}
-	allocation := AllocateCapacity(demands[0], 1, ComputeLoad(demands[0], demands), []Server{{Name: "a"}, newSaturatedServer("slow", 118), {Name: "c"}})
+	allocation := AllocateCapacity(demands[0], 1, ComputeLoad(demands[0], demands), []Server{{Name: "a"}, newSaturatedServer("slow", 113), {Name: "c"}})
 	require.Equal(t, Unlimited, allocation.Capacity)
+	require.InDelta(t, 0.108, allocation.GetFraction("slow"), 0.001)
 	counts := make(map[string]int)
-	for i := range 1000 {
-		counts[allocation.ChooseServer(Draw{Server: (float64(i) + 0.5) / 1000})]++
+	const deviceCount = 1_000_000
+	for i := range deviceCount {
+		counts[allocation.ChooseServer(Draw{Server: (float64(i) + 0.5) / deviceCount})]++
 	}
-	require.Equal(t, map[string]int{"a": 446, "slow": 108, "c": 446}, counts)
+	require.InDeltaMapValues(t, map[string]int{"a": 446_000, "slow": 108_000, "c": 446_000}, counts, deviceCount/500)
 	require.NotEmpty(t, AllocateCapacity(newDemand(0, 0), 1, Load{}, []Server{newSaturatedServer("a", 1)}).ChooseServer(Draw{Server: 0.5}))
 }
 
@@ -148,4 +153,26 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	utilization, _ = l.offerLoad(30 * time.Second)
 	require.InDelta(t, 0.5, utilization, 1e-3)
 	require.Zero(t, l.link.rate)
+}
+
+func TestSaturatedAggregatorRedirectsExactlyTheDevicesOfAddedOnes(t *testing.T) {
+	demands := []Demand{newDemand(4000, 0)}
+	allocate := func(servers ...Server) Allocation {
+		return AllocateCapacity(demands[0], 1, ComputeLoad(demands[0], demands), servers)
+	}
+	a, b := newSaturatedServer("a", 200), newSaturatedServer("b", 200)
+	before, after, unsaturated := allocate(a, b), allocate(a, b, Server{Name: "added"}), allocate(Server{Name: "a"}, Server{Name: "b"}, Server{Name: "added"})
+	redirectCount := 0
+	for i := range 1000 {
+		computeDraw := func() Draw { return Draw{Server: float64(i) / 1000} }
+		home := before.ChooseServer(computeDraw())
+		require.Empty(t, before.ChooseRedirect("a", computeDraw))
+		require.Empty(t, unsaturated.ChooseRedirect(home, computeDraw))
+		if target := after.ChooseRedirect(home, computeDraw); target != "" {
+			require.Equal(t, "added", target)
+			home, redirectCount = target, redirectCount+1
+		}
+		require.Equal(t, home, after.ChooseServer(computeDraw()), "no device moves between the earlier aggregators")
+	}
+	require.Greater(t, redirectCount, 333)
 }

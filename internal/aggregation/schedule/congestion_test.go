@@ -67,3 +67,21 @@ func TestOneStallDoesNotMakeDistantDevicesCountAsCongestion(t *testing.T) {
 		require.Zero(t, m.link.rate, "handshakeCount %d", handshakeCount)
 	}
 }
+
+func TestQueueThatFillsWithinOneSampleIsCongestionIfItDelaysHeartbeats(t *testing.T) {
+	const queueingDelay = 130 * time.Millisecond
+	for _, test := range []struct {
+		roundTrip, heartbeatDelay time.Duration
+		isLimited                 bool
+	}{{queueingDelay, queueingDelay, true}, {queueingDelay, 0, false}, {time.Millisecond, queueingDelay, false}} {
+		var m Meter
+		addRoundTrips(&m, time.Millisecond)
+		for range 2 * stableDecisionCount {
+			m.AddSample(Sample{
+				Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: test.roundTrip, MedianRoundTrip: test.roundTrip,
+				HeartbeatDelay: test.heartbeatDelay,
+			})
+		}
+		require.Equal(t, test.isLimited, !m.HasLinkCapacity(10_000), "%+v", test)
+	}
+}

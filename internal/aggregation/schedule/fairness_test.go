@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 )
 
 // phonePatterns are those of phones.json.
@@ -69,20 +71,19 @@ func TestPhonesGetFairSharesOfFullCohorts(t *testing.T) {
 	}
 }
 
-// getGreatestLead returns by how many turns a polling or lying device is ahead of any honest one.
-func (e *exchange) getGreatestLead() int {
-	honestCount, otherCount := math.MaxInt, 0
+// getGreatestLead returns by how many turns a polling or lying device is ahead of the honest mean, without its vacancy turns.
+func (e *exchange) getGreatestLead() (lead float64) {
+	honestShare := getMeanShare(slices.DeleteFunc(slices.Clone(e.devices[e.pollerCount:]), func(d device) bool { return d.pattern != nil }))
 	for patient, d := range e.devices {
 		if patient < e.pollerCount || d.pattern != nil {
-			otherCount = max(otherCount, d.selectedCount)
-		} else {
-			honestCount = min(honestCount, d.selectedCount)
+			lead = max(lead, float64(d.selectedCount-d.vacancyTurnCount)-honestShare)
 		}
 	}
-	return otherCount - honestCount
+	return lead
 }
 
-func TestPollingOrLyingGainsAtMostTwoTurns(t *testing.T) {
+// A score ends at most two turns above the level. Its fraction, and the polling devices' part in the level, add less than one.
+func TestPollingOrLyingGainsAtMostThreeTurns(t *testing.T) {
 	const turnCount = 35
 	for _, size := range [][3]int{{60, 12, 1000}, {70, 20, 2000}, {120, 80, 2000}, {300, 100, 0}, {200, 20, 0}, {2000, 600, 0}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -91,28 +92,29 @@ func TestPollingOrLyingGainsAtMostTwoTurns(t *testing.T) {
 			s.roundCount, s.pollerCount, s.wakePatterns = turnCount*s.patientCount/s.cohortSize, 4, []wakePattern{{0.1, 0.5, 0}, {0.05, 3, 0}}
 			leadCounts := make(map[int]int)
 			s.onOpen = func(e *exchange, _ int) {
-				leadCounts[e.getGreatestLead()]++
+				leadCounts[int(math.Ceil(e.getGreatestLead()))]++
 			}
 			for seed := range 1 + *seedCount/150 {
 				s.isColdStart = seed%2 == 1
 				runScenario(s, seed)
 			}
-			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)
+			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 3, "%v: rounds by the greatest lead: %v", size, leadCounts)
 		})
 	}
 }
 
-// repeatOutages makes the aggregators unreachable for up to maxRoundCount rounds at a time. Half of the outages end with a restart from saved bookings.
+// repeatOutages makes the aggregators unreachable for up to maxRoundCount rounds at a time. Half of the outages end with a restart.
 func (e *exchange) repeatOutages(maxRoundCount float64) {
 	if e.isDown {
 		e.endOutage(e.random.IntN(2) == 0)
 	} else {
 		e.isDown = true
 	}
-	e.addEvent(e.nowMs+e.plan.scaleDuration(maxRoundCount*e.random.Float64()), func() { e.repeatOutages(maxRoundCount) })
+	e.addEvent(e.nowMs+e.scaleDuration(maxRoundCount*e.random.Float64()), func() { e.repeatOutages(maxRoundCount) })
 }
 
-func TestPollingGainsAtMostTwoTurnsUnderRepeatedFaults(t *testing.T) {
+func TestPollingGainsAtMostThreeTurnsBesideVacancyTurnsUnderRepeatedFaults(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for _, size := range [][3]int{{300, 20, 2}, {300, 20, 12}, {70, 20, 2}, {70, 20, 12}, {1000, 300, 4}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
@@ -120,21 +122,14 @@ func TestPollingGainsAtMostTwoTurnsUnderRepeatedFaults(t *testing.T) {
 			s.pollerCount, s.wakePatterns = 6, []wakePattern{{0.05, 0.5, 0}}
 			leadCounts := make(map[int]int)
 			s.onOpen = func(e *exchange, round int) {
-				// Outages can keep any one honest device from several turns in a row.
-				honestShare, lead := getMeanShare(e.devices[s.pollerCount:s.patientCount*9/10]), 0.0
-				for patient, d := range e.devices {
-					if patient < s.pollerCount || d.pattern != nil {
-						lead = max(lead, float64(d.selectedCount)-honestShare)
-					}
-				}
-				if leadCounts[int(math.Ceil(lead))]++; round == 5 {
+				if leadCounts[int(math.Ceil(e.getGreatestLead()))]++; round == 5 {
 					e.repeatOutages(float64(size[2]))
 				}
 			}
 			for seed := range max(*seedCount/150, 7) {
 				runScenario(s, seed)
 			}
-			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)
+			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 3, "%v: rounds by the greatest lead: %v", size, leadCounts)
 		})
 	}
 }
@@ -144,11 +139,15 @@ func TestPollingGainsAtMostTwoTurnsInACohortOfMostPatients(t *testing.T) {
 		for seed := range uint64(4) {
 			s := scenario{patientCount: 100, cohortSize: cohortSize, pollerCount: 4, roundCount: 100, durationMs: 2000, availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
 			s.onOpen = func(e *exchange, round int) {
-				require.LessOrEqual(t, e.getGreatestLead(), 2, "round %d with cohortSize %d and seed %d", round, cohortSize, seed)
+				require.LessOrEqual(t, e.getGreatestLead(), 2.0, "round %d with cohortSize %d and seed %d", round, cohortSize, seed)
 			}
 			requireFullCohorts(t, runScenario(s, seed), 1)
 		}
 	}
+}
+
+func TestPollingGainsAtMostTwoTurnsInALargeCohortWithAFewDevicesOffline(t *testing.T) {
+	assert.LessOrEqual(t, measurePolicy(comparison{scenario: newPollingScenario(100, 95, 0.99, 20), firstRound: 1}, 7).pollingLead, 2.0)
 }
 
 // measureLeadInFullCohorts returns the greatest lead of a polling device over the honest mean in 3 seeds of s. It requires full cohorts from firstRound on.
@@ -178,13 +177,14 @@ func measureLeadAmongLateDevices(t *testing.T) (greatestLead float64) {
 }
 
 func TestPollingLeadIsLimitedAmongLateDevices(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	assert.LessOrEqual(t, measureLeadAmongLateDevices(t), 3.0)
 }
 
 func TestPollingLeadIsLimitedAtLowAttendance(t *testing.T) {
 	for patientCount, availability := range map[int]float64{100: 0.35, 80: 0.45, 60: 0.55} {
 		s := scenario{patientCount: patientCount, cohortSize: 10, availability: availability, maxLagMs: 500}
-		assert.LessOrEqual(t, measureLeadInFullCohorts(t, s, 3), 5.0, "patientCount %d", patientCount)
+		assert.LessOrEqual(t, measureLeadInFullCohorts(t, s, 3), 3.0, "patientCount %d", patientCount)
 	}
 }
 
@@ -200,16 +200,5 @@ func TestCohortsRecoverAfterReturnedDevicesGoOfflineAgain(t *testing.T) {
 		for index, r := range runScenario(s, seed).rounds[departureRound+1:] {
 			require.Positive(t, r.selectedCount, "round %d with seed %d", departureRound+1+index, seed)
 		}
-	}
-}
-
-func TestSelectionAtAnAggregatorWithAnOldBookingCountsAsATurn(t *testing.T) {
-	current := Booking{TimeMs: 1, Round: 9, TurnCount: 7, Flags: flagSelected}
-	stale := Booking{TimeMs: 2, Round: 10, TurnCount: 6, Flags: flagSelected}
-	merged := current.mergeWith(stale)
-	require.EqualValues(t, 8, merged.TurnCount)
-	for _, other := range []Booking{current, stale, merged, {TurnCount: 8}} {
-		require.Equal(t, merged, merged.mergeWith(other), "%+v", other)
-		require.Equal(t, merged, other.mergeWith(merged), "%+v", other)
 	}
 }

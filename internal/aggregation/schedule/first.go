@@ -1,64 +1,38 @@
 package schedule
 
 import (
-	"crypto/sha256"
-
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// FirstAppointments are those that a study's patients prefer if they check in before its
-// first round. In a benchmark cluster the aggregators and the load generators both compute
-// them, which spares the setup millions of check-ins. Their key is therefore public.
+// FirstAppointments are those that a benchmark cluster gives to check-ins before a study's first round.
+// Load generators compute them, which spares the setup millions of check-ins.
 type FirstAppointments struct {
-	// AssumedLoad is that of the study's Allocation. A higher value only omits standby appointments.
-	AssumedLoad float64
-
-	key           Key
-	studyID       uint32
-	aggregators   []protocol.Server
-	plan          Plan
-	enrolledCount int
+	key        Key
+	studyID    uint32
+	allocation Allocation
+	round      rotation.Round
 }
 
-// NewBenchmarkKey returns the key of a benchmark cluster.
-func NewBenchmarkKey(cluster protocol.ClusterID) Key { return NewKey(sha256.Sum256(cluster[:])) }
-
-// NewFirstAppointments returns the first appointments of a study with enrolledCount patients, which starts at ledger time startTimeMs.
-func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durationMs uint32, enrolledCount int, startTimeMs int64) *FirstAppointments {
-	return &FirstAppointments{
-		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators, enrolledCount: enrolledCount,
-		plan: Plan{Timing: Timing{NextOpenMs: startTimeMs, DurationMs: int64(durationMs), PeriodMs: int64(durationMs), DriftMs: assumedDriftMs}, CohortSize: int(cohortSize)},
+// NewFirstAppointments returns the first appointments of a study that starts at ledger time startTimeMs.
+func NewFirstAppointments(cluster *protocol.Cluster, studyID uint32, enrolledCount int, limits rotation.Limits, startTimeMs, durationMs int64) *FirstAppointments {
+	plan := rotation.ComputeEvenPlan(enrolledCount, limits)
+	plan.AllowanceMs = rotation.MinAllowanceMs
+	var allocation Allocation
+	for _, server := range cluster.Aggregators {
+		allocation.addShare(server.Name, 1, false)
 	}
+	return &FirstAppointments{NewBenchmarkKey(cluster.ID), studyID, allocation, rotation.Round{Plan: plan, DueMs: startTimeMs, OpenMs: startTimeMs, DurationMs: durationMs}}
 }
 
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
 func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protocol.Appointment {
-	draw, plan := f.key.ComputeDraw(device, 0), f.plan
-	plan.AssumedLoad = f.AssumedLoad
-	turnMs := f.getTurnTime(draw)
-	standby := plan.planStandby(turnMs, plan.getStandbyRate(f.getLevel(), float64(f.enrolledCount)), draw, true)
-	appointment := plan.NewAppointment(turnMs, standby, plan.NextOpenMs)
-	appointment.Aggregator = f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name
-	f.key.AddTokens(&appointment, f.studyID, mandateIndex, standby, plan.NextOpenMs)
+	draw, startMs := f.key.ComputeDraw(device), f.round.OpenMs
+	times := rotation.ChooseAppointment(f.round, rotation.CheckIn{
+		Patient: rotation.Patient{Index: mandateIndex}, AlignmentPhase: draw.Phase, TimeMs: startMs - 1, GrantCount: f.round.CoveredCount,
+	})
+	appointment := EncodeAppointment(f.round, times, startMs)
+	appointment.Aggregator = f.allocation.ChooseServer(draw)
+	f.key.AddTokens(&appointment, f.studyID, mandateIndex, times.StandbyCount, startMs)
 	return appointment
-}
-
-// AddBookings adds to s the bookings that correspond to the results of Get. devices is indexed by mandate.
-func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for index, device := range devices {
-		s.mergeBooking(uint32(index), Booking{TimeMs: f.getTurnTime(f.key.ComputeDraw(device, 0))}, false)
-	}
-}
-
-func (f *FirstAppointments) getLevel() level {
-	return level{rate: min(float64(f.plan.CohortSize)/float64(f.enrolledCount), 1)}
-}
-
-func (f *FirstAppointments) getTurnTime(draw Draw) int64 {
-	if f.enrolledCount <= f.plan.CohortSize {
-		return f.plan.getUncontendedTime(f.enrolledCount, draw.Time)
-	}
-	return f.plan.getTurnTime(f.getLevel().findPreferredTurn(f.plan.Timing, 0, 0, draw))
 }

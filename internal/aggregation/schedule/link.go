@@ -77,6 +77,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 	p.Interval += sample.Interval
 	p.RoundTripCount += sample.RoundTripCount
 	p.LossCount += sample.LossCount
+	p.HeartbeatDelay = sample.HeartbeatDelay
 	p.MedianRoundTrip += (sample.MedianRoundTrip - p.MedianRoundTrip) * time.Duration(sample.RoundTripCount) / time.Duration(p.RoundTripCount)
 	if p.RoundTripCount < minRoundTripCount {
 		return
@@ -114,7 +115,7 @@ func (d *congestionDetector) isSevere() bool {
 	return d.congestedCount > 0 && d.queueingDelay > severeDelay
 }
 
-// linkControl limits an aggregator's downloads and handshakes with token buckets, whose rates follow congestion. See journal/narrow-links.md.
+// linkControl limits an aggregator's downloads and handshakes with token buckets, whose rates follow congestion. See journal/decisions/narrow-links.md.
 type linkControl struct {
 	congestionDetector
 	downloads, handshakes tokenBucket

@@ -44,7 +44,9 @@ type Sample struct {
 	MinRoundTrip, MedianRoundTrip time.Duration
 	// LossCount of those handshakes had a retransmission.
 	LossCount int
-	Ledger    LedgerLoad
+	// HeartbeatDelay is how much longer than usual the aggregator's heartbeats to the ledger take.
+	HeartbeatDelay time.Duration
+	Ledger         LedgerLoad
 }
 
 // Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.

@@ -17,10 +17,11 @@ const (
 
 // queueEvidence distinguishes a queue from the arrival of more distant devices, which also raises every
 // round trip. The queue of an overloaded link grows until it drops packets. A distance does neither.
+// A queue can fill within one sample and then drop few handshakes, but it still delays the heartbeats that share the link.
 type queueEvidence struct {
 	// hasQueue is the latest conclusion. It outlasts a delay, because at its limit a link has many short ones.
 	hasQueue bool
-	// age is the time since growth or losses last showed a queue, and delayTime the length of the current delay.
+	// age is the time since growth, losses or heartbeats last showed a queue, and delayTime the length of the current delay.
 	age, delayTime time.Duration
 	// reference is the decision at which the round trip last changed.
 	reference              Sample
@@ -47,7 +48,8 @@ func (e *queueEvidence) addDecision(sample Sample, baseLoss float64, isFirst boo
 	const decay = 1 - 1.0/stableDecisionCount
 	e.handshakeCount, e.lossCount = decay*e.handshakeCount+float64(sample.RoundTripCount), decay*e.lossCount+float64(sample.LossCount)
 	usualLossCount := baseLoss * e.handshakeCount
-	if sample.LossCount > 0 && e.lossCount > usualLossCount+3*math.Sqrt(usualLossCount+1) {
+	hasLosses := sample.LossCount > 0 && e.lossCount > usualLossCount+3*math.Sqrt(usualLossCount+1)
+	if hasLosses || sample.HeartbeatDelay > severeDelay {
 		e.hasQueue, e.age, e.stableCount = true, 0, 0
 	}
 	e.delayTime += sample.Interval

@@ -13,7 +13,7 @@ var (
 	hasFirstAppointments = flag.Bool("first-appointments", false, "start the random workloads as a benchmark does")
 )
 
-// drawScenario returns a workload within the bounds that docs/traffic.md states.
+// drawScenario returns a workload within the bounds that docs/reference/traffic.md states.
 func drawScenario(seed uint64) scenario {
 	random := rand.New(rand.NewPCG(seed, 1))
 	drawLogUniform := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
@@ -51,7 +51,8 @@ func runRandomWorkload(seed uint64) []*exchange {
 func TestCohortsFillInRandomWorkloads(t *testing.T) {
 	// These show the fixed causes in journal/bugs/short-cohorts-in-random-workloads.md.
 	seeds := []uint64{279, 898, 1030, 1073, 1478, 1611, 1687, 1838, 2039, 3455, 3512, 4218, 4310, 5950}
-	seeds = append(seeds, 1907, 3880) // These need standby devices that are ahead, after an absence and after regrants.
+	seeds = append(seeds, 1907, 3880)                      // These need devices that are ahead, after an absence and after regrants.
+	seeds = append(seeds, 189, 239, 942, 2111, 2657, 3476) // These had short rounds with release 1716145b.
 	for seed := range *seedCount {
 		seeds = append(seeds, seed)
 	}

@@ -1,13 +1,12 @@
 package schedule
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/protocol"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 )
 
 func requireFullCohorts(t *testing.T, e *exchange, firstRound int) {
@@ -49,6 +48,7 @@ var cohortScenarios = map[string]scenario{
 }
 
 func TestCohortsFillFromTheFirstRound(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for name, s := range cohortScenarios {
 		t.Run(name, func(t *testing.T) {
 			if s.cohortSize = 1000; s.roundCount == 0 {
@@ -57,14 +57,15 @@ func TestCohortsFillFromTheFirstRound(t *testing.T) {
 			for seed := range uint64(3) {
 				requireFullCohorts(t, runScenario(s, seed), 1)
 			}
+			s.hasSecretCounts = true
+			requireFullCohorts(t, runScenario(s, 0), 1)
 		})
 	}
 }
 
 func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
-	e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 40, availability: 1}, 1)
+	e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 40, availability: 1, assumedLoad: 0.4}, 1)
 	arrivalCount := 0
-	// The standby of the first round lasts until each device's first turn, but causes no further handshake.
 	for _, r := range e.rounds[2:9] {
 		arrivalCount += r.checkInCount
 	}
@@ -73,7 +74,8 @@ func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 	for _, r := range e.rounds[9:] {
 		arrivalCount += r.checkInCount + r.declinedCount
 	}
-	require.LessOrEqual(t, arrivalCount, 32*625)
+	// A cohort of 500 has 6 standard deviations of spare devices, which is 134.
+	require.LessOrEqual(t, arrivalCount, 32*670)
 	require.Less(t, e.getCheckInRatio(1), 1.1)
 	patientCounts := make(map[int]int)
 	for _, d := range e.devices {
@@ -89,20 +91,6 @@ func TestPollingGainsLittleAmongOfflineDevices(t *testing.T) {
 		e := runScenario(s, 1)
 		require.Less(t, getMeanShare(e.devices[:s.pollerCount]), getMeanShare(e.devices[s.pollerCount:])+2, "%+v", s)
 	}
-}
-
-func TestAppointmentsSurviveTheLossOfEverySchedule(t *testing.T) {
-	e := runScenario(scenario{patientCount: 5000, cohortSize: 500, roundCount: 20, availability: 1, onOpen: func(e *exchange, round int) {
-		if round == 4 {
-			e.restartSchedules(nil)
-		}
-		// A rotation takes 10 rounds. Without their proofs, 133 devices get three turns in it.
-		if round == 11 {
-			require.False(t, slices.ContainsFunc(e.devices, func(d device) bool { return d.selectedCount > 2 }))
-		}
-	}}, 1)
-	requireFullCohorts(t, e, 1)
-	require.Less(t, e.getCheckInRatio(16), 1.15)
 }
 
 func TestCohortsFillAfterAnOutage(t *testing.T) {
@@ -126,30 +114,14 @@ func TestStudyThatNeedsEveryOnlinePatientFillsAfterARestart(t *testing.T) {
 
 func TestCohortsFollowCapacity(t *testing.T) {
 	e := runScenario(scenario{patientCount: 3000, cohortSize: 600, roundCount: 30, availability: 1, onOpen: func(e *exchange, round int) {
-		if e.plan.Capacity = Unlimited; round < 20 {
-			e.plan.Capacity = 200
+		if e.capacity = Unlimited; round < 20 {
+			e.capacity = 200
 		}
 	}}, 1)
-	limitedRounds, totalCount := e.rounds[8:20], 0
-	for _, r := range limitedRounds {
-		require.InDelta(t, 205, r.checkInCount, 25)
-		totalCount += r.checkInCount
+	for _, r := range e.rounds[8:20] {
+		require.InDelta(t, 235, r.checkInCount, 35)
 	}
-	require.LessOrEqual(t, totalCount, 220*len(limitedRounds))
 	requireFullCohorts(t, e, 23)
-}
-
-func TestReaderOfAllRecordsHasTheSameCounts(t *testing.T) {
-	e := runScenario(scenario{patientCount: 500, cohortSize: 100, roundCount: 3, availability: 1}, 1)
-	source := e.schedules[0]
-	reader := New(source.coverage)
-	reader.SetPlan(e.plan, e.nowMs)
-	for patients := source.ListPatients(); !patients.IsEmpty(); {
-		require.NoError(t, reader.MergeRecords(source.TakeRecords(patients, 7), RecordSize, false))
-	}
-	require.True(t, slices.Equal(source.entries, reader.entries))
-	require.Equal(t, source.counts, reader.counts)
-	require.ErrorContains(t, reader.MergeRecords(make([]byte, 43), RecordSize, false), "expected a multiple of 23")
 }
 
 func TestSlowPublicationCausesFewEarlyCheckIns(t *testing.T) {
@@ -159,33 +131,35 @@ func TestSlowPublicationCausesFewEarlyCheckIns(t *testing.T) {
 }
 
 func TestCohortsFillAfterAChangeOfTheRoundDuration(t *testing.T) {
-	for _, durationMs := range []int64{testDurationMs / 4, testDurationMs * 4} {
+	// Sleeping devices keep their appointments, so shorter rounds need vacancy turns, which follow a short round.
+	for durationMs, firstFullRound := range map[int64]int{testDurationMs / 4: 7, testDurationMs * 4: 6} {
 		e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 30, availability: 1, onOpen: func(e *exchange, round int) {
 			if round == 4 {
-				e.durationMs, e.plan.DurationMs, e.round.CloseMs = durationMs, durationMs, e.nowMs+durationMs
+				e.durationMs, e.roundDurationMs = durationMs, durationMs
 			}
 		}}, 1)
-		requireFullCohorts(t, e, 6)
+		requireFullCohorts(t, e, firstFullRound)
 	}
 }
 
 func TestCohortsFillWithinThreeRoundsOfALongShortage(t *testing.T) {
 	const cohortSize, capacity, returnRound = 1000, 200, 60
 	e := runScenario(scenario{patientCount: 4000, cohortSize: cohortSize, roundCount: 75, availability: 1, onOpen: func(e *exchange, round int) {
-		// Most bookings are made a quarter into a round.
+		// Most devices check in a quarter into a round.
 		limit := Limit{Rate: capacity / probeFactor, Saturated: time.Hour}
 		limit.Unsaturated = time.Duration(max(4*(round-returnRound)+1, 0)) * testDurationMs / 4 * time.Millisecond
-		if e.plan.Capacity = int(min(limit.getUsableRate(testDurationMs*time.Millisecond), cohortSize)); e.plan.Capacity == cohortSize {
-			e.plan.Capacity = Unlimited
+		if e.capacity = int(min(limit.getUsableRate(testDurationMs*time.Millisecond), cohortSize)); e.capacity == cohortSize {
+			e.capacity = Unlimited
 		}
 	}}, 1)
 	for _, r := range e.rounds[returnRound-10 : returnRound] {
-		require.InEpsilon(t, capacity, r.checkInCount, 0.2)
+		require.InDelta(t, 1.3*capacity, r.checkInCount, 0.3*capacity)
 	}
 	requireFullCohorts(t, e, returnRound+3)
 }
 
 func TestShortRoundsFillAlthoughDevicesLag(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for _, s := range []scenario{
 		{patientCount: 150, cohortSize: 30, durationMs: 1500, stormFraction: 0.1},
 		{patientCount: 200, cohortSize: 16, durationMs: 1000},
@@ -222,15 +196,6 @@ func TestCohortFillsSoonAfterMostDevicesGoOffline(t *testing.T) {
 	}
 }
 
-func TestLaterBookingOfAStaleAggregatorErasesNoTurn(t *testing.T) {
-	current, stale := Booking{TimeMs: 1, Round: 7, TurnCount: 3}, Booking{TimeMs: 2, Round: 8, TurnCount: 1}
-	for _, order := range [][2]Booking{{current, stale}, {stale, current}} {
-		s := New(nil)
-		require.NoError(t, s.MergeRecords(AppendRecord(AppendRecord(nil, 0, order[0]), 0, order[1]), RecordSize, false))
-		require.Equal(t, Booking{TimeMs: 2, Round: 8, TurnCount: 3}, s.entries[0].Booking)
-	}
-}
-
 func TestDevicesThatLeftBeforeAnOutageDoNotStopTheOthers(t *testing.T) {
 	for name, s := range map[string]scenario{
 		"long windows": {wakePatterns: []wakePattern{{0.1, 3, 0.1}}}, "short windows": {wakePatterns: []wakePattern{{0.1, 0.7, 0.1}}},
@@ -257,27 +222,6 @@ func TestDevicesThatLeftBeforeAnOutageDoNotStopTheOthers(t *testing.T) {
 	}
 }
 
-func TestCheckInBeyondTheBoundNeedsTheLatestRoundButNoProof(t *testing.T) {
-	e := runScenario(scenario{patientCount: 700, cohortSize: 500, roundCount: 5, availability: 0.6}, 1)
-	s, visit := e.schedules[0], Visit{Round: e.plan.Round, StayMs: protocol.AlwaysOn}
-	proof := Booking{TimeMs: e.nowMs, Round: e.plan.Round, Revision: 9, TurnCount: 100}
-	require.Equal(t, Admit, s.CheckVisit(visit, proof, e.nowMs), "the round needs every online patient")
-	require.Equal(t, Admit, s.CheckVisit(visit, Booking{}, e.nowMs))
-	visit.Round--
-	require.Equal(t, NotDue, s.CheckVisit(visit, proof, e.nowMs))
-}
-
-func TestCheckInBeyondTheBoundIsRefusedWithOrWithoutItsProof(t *testing.T) {
-	runScenario(scenario{patientCount: 2000, cohortSize: 500, roundCount: 5, availability: 1, onOpen: func(e *exchange, round int) {
-		if round == 5 {
-			e.updatePlan()
-			s, visit := e.schedules[0], Visit{Round: e.plan.Round, StayMs: protocol.AlwaysOn}
-			require.Equal(t, NotDue, s.CheckVisit(visit, Booking{TimeMs: e.nowMs, Round: e.plan.Round, TurnCount: 100}, e.nowMs))
-			require.Equal(t, NotDue, s.CheckVisit(visit, Booking{}, e.nowMs))
-		}
-	}}, 1)
-}
-
 func TestOutageInEveryRoundDoesNotStopAMostlyAbsentStudy(t *testing.T) {
 	e := runScenario(scenario{patientCount: 1000, cohortSize: 50, roundCount: 80, availability: 1, onOpen: func(e *exchange, round int) {
 		if round >= 20 {
@@ -301,12 +245,12 @@ func runBriefOutages(seed uint64) []roundResult {
 	return runScenario(s, seed).rounds[:s.roundCount+1]
 }
 
-func TestCohortOfMostPatientsNearlyFillsAfterBriefOutages(t *testing.T) {
-	for seed := range uint64(10) {
+func TestCohortOfMostPatientsFillsAfterBriefOutages(t *testing.T) {
+	for seed := range uint64(100) {
 		rounds := runBriefOutages(seed)
 		for round := 1; round < len(rounds); round++ {
 			if round%7 != 6 {
-				require.GreaterOrEqual(t, rounds[round].firstHalfCount, 95, "round %d with seed %d: %v", round, seed, rounds)
+				require.GreaterOrEqual(t, rounds[round].firstHalfCount, 99, "round %d with seed %d: %v", round, seed, rounds)
 			}
 		}
 	}

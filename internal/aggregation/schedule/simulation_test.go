@@ -6,9 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
-	"github.com/vuong-health-commons/fedfence/protocol"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 )
 
 const (
@@ -47,6 +45,11 @@ type scenario struct {
 	isColdStart bool
 	// wakePatterns apply to the last devices.
 	wakePatterns []wakePattern
+	// The last lateGrantCount patients grant their first mandates at random times, or all during round lateGrantRound if that is positive.
+	lateGrantCount, lateGrantRound int
+	// With hasQuotaBlocks, aggregators select from blocks of quota instead of one shared counter.
+	hasQuotaBlocks  bool
+	hasSecretCounts bool
 	// onOpen runs before each round opens.
 	onOpen func(e *exchange, round int)
 }
@@ -71,21 +74,29 @@ func (q *eventQueue) Pop() any {
 // roundResult has the terms of the benchmark's cohort invariant.
 type roundResult struct{ supply, firstHalfCount, selectedCount, checkInCount, declinedCount int }
 
+const aggregatorCount = 3
+
 // exchange simulates one study on three aggregators.
 type exchange struct {
 	scenario
-	seed         uint64
-	random       *rand.Rand
-	key          Key
-	nowMs        int64
-	events       eventQueue
-	plan         Plan
-	devices      []device
-	schedules    [3]*Schedule
-	predictor    Predictor
-	round        RoundTimes
-	planExpiryMs int64
-	isDown       bool
+	seed    uint64
+	random  *rand.Rand
+	key     Key
+	nowMs   int64
+	events  eventQueue
+	devices []device
+	quotas  [aggregatorCount]quota
+	// roundDurationMs and capacity apply to the next round that opens.
+	roundDurationMs int64
+	capacity        int
+	// round has the number roundNumber, and is the zero Round before the first. It and patients are ledger state.
+	round       rotation.Round
+	roundNumber int
+	patients    []rotation.Patient
+	// outcome and surplus are what the coordinator collects from the latest round.
+	outcome rotation.Outcome
+	surplus map[uint32]bool
+	isDown  bool
 	// rounds[0] is the time before the first round.
 	rounds []roundResult
 	// The first offlineCount devices are offline in every round.
@@ -99,31 +110,27 @@ func runScenario(s scenario, seed uint64) *exchange {
 	e := &exchange{
 		scenario: s, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), key: NewKey([32]byte{byte(seed)}), nowMs: testStartMs - 1000,
 		devices: make([]device, s.patientCount), rounds: make([]roundResult, 1),
-		plan: Plan{CohortSize: s.cohortSize, Capacity: Unlimited, AssumedLoad: s.assumedLoad},
+		roundDurationMs: cmp.Or(s.durationMs, testDurationMs), capacity: Unlimited, surplus: make(map[uint32]bool),
 	}
-	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, cmp.Or(s.durationMs, testDurationMs), e.nowMs)
-	e.restartSchedules(nil)
-	first := NewFirstAppointments(testCluster, 1, uint32(s.cohortSize), uint32(e.plan.DurationMs), s.patientCount, testStartMs)
-	if first.key, first.AssumedLoad = e.key, s.assumedLoad; s.hasFirstAppointments {
-		var devices []protocol.ID
-		for patient := range uint32(s.patientCount) {
-			devices = append(devices, getDeviceID(patient))
-		}
-		for _, schedule := range e.schedules {
-			first.AddBookings(schedule, devices)
-		}
+	for index := range uint32(s.patientCount) {
+		e.patients = append(e.patients, rotation.Patient{Index: index + uint32(seed)<<16})
 	}
+	for patient := s.patientCount - s.lateGrantCount; patient < s.patientCount; patient++ {
+		e.devices[patient].hasEnded = true
+	}
+	e.round.Plan = e.computePlan()
 	for _, patient := range e.random.Perm(s.patientCount) {
-		e.startDevice(uint32(patient), first)
+		if e.devices[patient].hasEnded {
+			e.planFirstGrant(uint32(patient))
+		} else {
+			e.startDevice(uint32(patient))
+		}
 	}
-	e.repeatEvent(GetSyncIntervalMs(e.plan.DurationMs), e.syncSchedules)
-	e.repeatEvent(max(100, e.plan.DurationMs/50), e.pollAggregators)
+	e.repeatEvent(max(100, e.roundDurationMs/50), e.pollAggregators)
 	e.addEvent(testStartMs, e.openRound)
 	for len(e.rounds) <= s.roundCount+1 {
 		next := heap.Pop(&e.events).(event)
-		if e.nowMs = next.timeMs; e.nowMs >= e.planExpiryMs {
-			e.updatePlan()
-		}
+		e.nowMs = next.timeMs
 		next.run()
 	}
 	e.rounds = e.rounds[:s.roundCount+1]
@@ -137,47 +144,22 @@ func (e *exchange) repeatEvent(intervalMs int64, run func()) {
 	e.addEvent(e.nowMs+intervalMs, func() { e.repeatEvent(intervalMs, run) })
 }
 
-// restartSchedules leaves every aggregator with only savedRecords.
-func (e *exchange) restartSchedules(savedRecords []byte) {
-	for i := range e.schedules {
-		e.schedules[i] = New(func(yield func(uint32, int64) bool) {
-			for patient, d := range e.devices {
-				if !d.hasEnded && !yield(uint32(patient), neverMs) {
-					return
-				}
-			}
-		})
-		if err := e.schedules[i].MergeRecords(savedRecords, RecordSize, false); err != nil {
-			panic(err)
-		}
-		e.schedules[i].SetPlan(e.plan, e.nowMs)
-	}
-}
-
+// endOutage loses, with isRestart, the only state that is not in the ledger or in the round's saved quota.
 func (e *exchange) endOutage(isRestart bool) {
-	e.isDown, e.plan.OutageEndMs = false, e.nowMs
-	if e.updatePlan(); isRestart {
-		e.syncSchedules()
-		e.restartSchedules(e.schedules[0].TakeRecords(e.schedules[0].ListPatients(), math.MaxInt))
+	if e.isDown = false; isRestart {
+		clear(e.surplus)
 	}
 }
 
-func pushChanges(from *Schedule, isRelayed bool, receivers ...*Schedule) {
-	if patients := roaring.BitmapOf(from.TakeChanges()...); !patients.IsEmpty() {
-		records := from.TakeRecords(patients, math.MaxInt)
-		for _, to := range receivers {
-			if err := to.MergeRecords(records, RecordSize, isRelayed); err != nil {
-				panic(err)
-			}
-		}
-	}
+func (e *exchange) scaleDuration(fraction float64) int64 {
+	return int64(fraction * float64(e.roundDurationMs))
 }
 
-// syncSchedules has the coordinator push between the other two.
-func (e *exchange) syncSchedules() {
-	pushChanges(e.schedules[1], true, e.schedules[0])
-	pushChanges(e.schedules[0], false, e.schedules[1:]...)
-	pushChanges(e.schedules[2], true, e.schedules[0])
+func (e *exchange) getCloseMs() int64 { return e.round.OpenMs + e.round.DurationMs }
+
+// getLastArrivalMs returns the time from a round's opening to the last appointment of a large cohort.
+func (e *exchange) getLastArrivalMs() int64 {
+	return rotation.Round{Plan: rotation.Plan{CohortSize: math.MaxUint32}, DurationMs: e.roundDurationMs}.GetWindowMs()
 }
 
 func (e *exchange) openRound() {
@@ -185,79 +167,75 @@ func (e *exchange) openRound() {
 	for patient := range e.devices {
 		if d := &e.devices[patient]; round > 1 && d.selectedRound == round-1 && (e.isDropoutFree || e.random.Float64() < 0.7) {
 			if d.contributionCount++; d.contributionCount == e.contributionLimit {
-				e.endMandate(uint32(patient))
+				d.hasEnded = true
 			}
 		}
 		if round >= e.stormRound && e.random.Float64() < e.stormFraction {
-			// A storm begins at the worst time, just after the last booking for the next round.
-			if delayMs := e.random.Int64N(e.plan.DurationMs); round > e.stormRound || delayMs > e.plan.getLastArrivalMs() {
+			// A storm begins at the worst time, just after the last check-in before the next round.
+			if delayMs := e.random.Int64N(e.roundDurationMs); round > e.stormRound || delayMs > e.getLastArrivalMs() {
 				e.addEvent(e.nowMs+delayMs, func() { e.revokeMandate(uint32(patient)) })
 			}
 		}
 	}
 	e.rounds = append(e.rounds, roundResult{})
-	e.round = RoundTimes{uint32(round), e.nowMs, e.nowMs + e.plan.DurationMs, true}
-	if e.onOpen != nil {
+	clear(e.quotas[:])
+	if e.roundNumber = round; e.onOpen != nil {
 		e.onOpen(e, round)
 	}
-	e.updatePlan()
+	e.planRound()
 	for patient := range e.devices {
 		e.countOpportunity(&e.devices[patient])
 	}
-	e.addEvent(e.nowMs+e.plan.DurationMs/4, e.measureSupply)
-	e.addEvent(e.round.CloseMs+e.random.Int64N(e.maxOpenDelayMs+1), e.openRound)
-}
-
-func (e *exchange) updatePlan() {
-	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, e.plan.DurationMs, e.nowMs)
-	if e.planExpiryMs = e.plan.NextOpenMs; e.isDown {
-		e.plan.OutageEndMs = e.nowMs
-	}
-	for _, s := range e.schedules {
-		s.SetPlan(e.plan, e.nowMs)
-	}
+	e.addEvent(e.nowMs+e.roundDurationMs/4, e.measureSupply)
+	e.addEvent(max(e.getCloseMs()+e.random.Int64N(e.maxOpenDelayMs+1), e.round.DueMs+e.round.GetPeriodMs()), e.openRound)
 }
 
 func (e *exchange) coversRound(patient uint32) bool {
-	return !e.devices[patient].hasEnded && e.devices[patient].grantRound < int(e.round.Number)
+	return !e.devices[patient].hasEnded && e.devices[patient].grantRound < e.roundNumber
+}
+
+func (e *exchange) grantMandate(patient uint32) {
+	d := &e.devices[patient]
+	d.hasEnded, d.grantRound = false, e.roundNumber
+}
+
+// planFirstGrant schedules the grant of a new patient, whose always-on device then checks in.
+func (e *exchange) planFirstGrant(patient uint32) {
+	delayRounds := e.random.Float64() * float64(e.roundCount)
+	if e.lateGrantRound > 0 {
+		delayRounds = float64(e.lateGrantRound-1) + e.random.Float64()
+	}
+	e.addEvent(testStartMs+e.scaleDuration(delayRounds), func() {
+		e.devices[patient].sleepMs, e.patients[patient].TurnCount = neverMs, e.round.GetInitialTurnCount()
+		e.grantMandate(patient)
+		e.sendCheckIn(patient, e.random.IntN(aggregatorCount))
+	})
 }
 
 func (e *exchange) revokeMandate(patient uint32) {
 	d := &e.devices[patient]
 	if e.regrants && !d.hasEnded {
-		e.addEvent(e.nowMs+e.plan.DurationMs/10, func() {
-			d.hasEnded, d.grantRound = false, int(e.round.Number)
-			for _, s := range e.schedules {
-				s.SetCoverage(patient, neverMs)
-			}
-		})
+		e.addEvent(e.nowMs+e.roundDurationMs/10, func() { e.grantMandate(patient) })
 	}
-	e.endMandate(patient)
+	d.hasEnded = true
 }
 
 func (e *exchange) measureSupply() {
 	drawnCount := min(int(math.Ceil(1.25*float64(e.cohortSize)/e.availability)), e.patientCount)
 	for _, patient := range e.random.Perm(e.patientCount)[:drawnCount] {
 		if e.coversRound(uint32(patient)) && e.isOnline(uint32(patient)) {
-			e.rounds[e.plan.Round].supply++
+			e.rounds[e.roundNumber].supply++
 		}
-	}
-}
-
-func (e *exchange) endMandate(patient uint32) {
-	e.devices[patient].hasEnded = true
-	for _, s := range e.schedules {
-		s.SetCoverage(patient, 0)
 	}
 }
 
 func (e *exchange) pollAggregators() {
 	for patient := range uint32(e.pollerCount) {
-		for _, s := range e.schedules {
+		for aggregator := range aggregatorCount {
 			// Every fourth device polls once in a round, when standby comes.
-			isWaiting := patient%4 == 3 && (e.devices[patient].proof.Round == e.plan.Round || e.nowMs < e.plan.OpenMs+e.plan.getLastArrivalMs()*3/4)
+			isWaiting := patient%4 == 3 && (e.devices[patient].checkInRound == e.roundNumber || e.nowMs < e.round.OpenMs+e.getLastArrivalMs()*3/4)
 			if e.isOnline(patient) && !e.isDown && !isWaiting {
-				e.sendCheckIn(patient, s)
+				e.sendCheckIn(patient, aggregator)
 			}
 		}
 	}

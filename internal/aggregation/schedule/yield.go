@@ -2,7 +2,7 @@ package schedule
 
 import "time"
 
-// See journal/yielding.md.
+// See journal/decisions/yielding.md.
 const (
 	// maxConsentDelay is the wait before a consent write's handler from which training yields.
 	maxConsentDelay = 20 * time.Millisecond

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 var errDuplicate = errors.New("another process runs with this aggregator's name, so this one stays idle")
@@ -25,8 +25,8 @@ type duplicateState struct {
 
 // runAddressChecks calls this aggregator's own peer address until ctx ends.
 func (s *server) runAddressChecks(ctx context.Context) {
-	for failureCount := 0; timeutil.Sleep(ctx, coordinator.ProbeInterval) == nil; {
-		if failureCount++; s.checkOwnAddress(ctx, coordinator.ProbeTimeout) == nil {
+	for failureCount := 0; timeutil.SleepUntilMultiple(ctx, node.ProbeInterval) == nil; {
+		if failureCount++; s.checkOwnAddress(ctx, node.ProbeTimeout) == nil {
 			failureCount = 0
 		} else if failureCount > 1 {
 			s.duplicate.hasLostAddress.Store(false)

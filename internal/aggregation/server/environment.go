@@ -13,29 +13,30 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	commitTimeout = 2 * time.Second
-	// quotaTimeout is below a device's request timeout of 1 s, and above returnQuotaTimeout.
-	quotaTimeout       = 600 * time.Millisecond
-	returnQuotaTimeout = 300 * time.Millisecond
-	// subtractionPollInterval is a quarter of the shortest timeout of a collection from a ready aggregator.
-	subtractionPollInterval = 250 * time.Millisecond
-)
+// subtractionPollInterval is a quarter of the shortest timeout of a collection from a ready aggregator.
+const subtractionPollInterval = 250 * time.Millisecond
+
+// A call for quota is late after the round's duration divided by quotaDelayDivisor. A small cohort needs about ten in a row.
+const quotaDelayDivisor = 100
 
 // environment implements aggregator.Environment and coordinator.Environment over the network.
 type environment struct {
 	*server
 	verifier batchverify.Verifier
-	// flights merges concurrent model fetches and quota requests for one round.
+	// flights merges concurrent fetches of one model.
 	flights singleflight.Group
 	// models maps a study ID to its latest *cachedModel.
 	models sync.Map
+	// quotaLocks maps a study ID to the *semaphore.Weighted that orders its quota requests.
+	quotaLocks sync.Map
+	probes     probeSchedule
 }
 
 type cachedModel struct {
@@ -56,7 +57,7 @@ func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Ro
 	file, err, _ := e.flights.Do(fmt.Sprint("model ", round.GetStudyId(), round.GetParentVersion()), func() (any, error) {
 		// A parameter has a float32 and at most two moments.
 		const bytesPerParameter = 12
-		ctx, stop := node.WithProgressTimeout(ctx, getTransferTimeout(bytesPerParameter*int(e.view.GetStudy(round.GetStudyId()).GetParameterCount())))
+		ctx, stop := node.WithProgressTimeout(ctx, getTransferTimeout(e.coordinator.GetTimeouts(), bytesPerParameter*int(e.view.GetStudy(round.GetStudyId()).GetParameterCount())))
 		defer stop()
 		replica, ctx, cancel := e.ledger.startCall(ctx, 0)
 		defer cancel()
@@ -83,8 +84,11 @@ func (e *environment) cacheModel(studyID uint32, file []byte) *cachedModel {
 }
 
 func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
-	holders, err := e.ledger.stageModel(ctx, e.view.GetPresence().Replicas, request)
+	holders, err := e.ledger.stageModel(ctx, e.view.GetPresence().Replicas, e.coordinator.GetTimeouts(), request)
 	if err != nil {
+		for _, member := range e.view.GetPresence().Replicas {
+			e.probes.recordCall(member.GetName(), err)
+		}
 		return nil, err
 	}
 	if derivation := request.GetDerivation(); derivation != nil {
@@ -97,7 +101,7 @@ func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageM
 }
 
 func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
-	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
+	replica, ctx, cancel := e.ledger.startCall(ctx, e.coordinator.GetTimeouts().GetLedgerTimeout())
 	defer cancel()
 	requestID := protocol.NewID()
 	command.RequestId = requestID[:]
@@ -105,7 +109,7 @@ func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Com
 }
 
 func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
-	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
+	replica, ctx, cancel := e.ledger.startCall(ctx, e.coordinator.GetTimeouts().GetLedgerTimeout())
 	defer cancel()
 	return replica.rounds.Hold(ctx, request)
 }
@@ -120,32 +124,36 @@ func (e *environment) RenewHold(ctx context.Context, request *fedfencev1.HoldReq
 	return stop
 }
 
+func (*environment) StartTask(task func(context.Context)) { go task(context.Background()) }
+
 func (e *environment) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
-	response, err, _ := e.flights.Do(fmt.Sprint("quota ", request.GetStudyId(), request.GetRound()), func() (any, error) {
-		name := e.view.GetStudy(request.GetStudyId()).GetCoordinator()
-		peer, ok := e.view.GetPresence().FindAggregator(name)
-		if !ok || !peer.IsReady() {
-			return nil, fmt.Errorf("coordinator %q is not ready", name)
-		}
-		ctx, cancel := context.WithTimeout(ctx, quotaTimeout)
-		defer cancel()
-		return e.peers.getClient(peer).RequestQuota(ctx, request)
-	})
-	if err != nil {
-		return nil, err
+	study := e.view.GetStudy(request.GetStudyId())
+	name := study.GetCoordinator()
+	peer, ok := e.view.GetPresence().FindAggregator(name)
+	if !ok || !peer.IsReady() {
+		return nil, fmt.Errorf("coordinator %q is not ready", name)
 	}
-	return response.(*fedfencev1.RequestQuotaResponse), nil
+	timeouts := e.coordinator.GetTimeouts()
+	ctx, cancel := context.WithTimeout(ctx, timeouts.GetQuotaTimeout())
+	defer cancel()
+	// A short round fills in time only if its calls do not queue behind the device port, which the governor cannot see.
+	roundDuration := time.Duration(study.GetConfig().GetDurationMs()) * time.Millisecond
+	defer time.AfterFunc(roundDuration/quotaDelayDivisor+2*timeouts.RoundTrip, governor.RequestCores).Stop()
+	response, err := e.peers.getClient(peer).RequestQuota(ctx, request)
+	e.probes.recordCall(peer.Name, err)
+	return response, err
 }
 
 func (e *environment) ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage {
-	ctx, cancel := context.WithTimeout(ctx, returnQuotaTimeout)
-	defer cancel()
 	var mu sync.Mutex
 	var usages []*fedfencev1.QuotaUsage
 	var calls sync.WaitGroup
 	for _, peer := range peers {
 		calls.Go(func() {
-			if response, err := e.peers.getClient(peer).ReturnQuota(ctx, request); err == nil {
+			ctx, cancel := context.WithTimeout(ctx, e.links.GetTimeouts(peer.Name).GetRecountTimeout())
+			defer cancel()
+			response, err := e.peers.getClient(peer).ReturnQuota(ctx, request)
+			if e.probes.recordCall(peer.Name, err); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				usages = append(usages, response.GetUsage())
@@ -161,17 +169,13 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 	var running sync.WaitGroup
 	for i, call := range calls {
 		running.Go(func() {
-			if count := e.peers.getTransferCount(call.Peer); !call.Request.GetBitmapsOnly() {
-				count.Add(1)
-				defer count.Add(-1)
-			}
 			ctx, cancel := context.WithTimeout(ctx, call.MaxDuration)
 			defer cancel()
-			collectContext, stop := node.WithProgressTimeout(ctx, call.Timeout)
+			collectContext, stop := node.WithProgressTimeout(e.links.ObserveActivity(ctx, call.Peer.Name), call.Timeout)
 			defer stop()
 			go e.watchSubtractions(ctx, call, func() { node.RecordProgress(collectContext) })
 			response, err := e.peers.getClient(call.Peer).Collect(collectContext, call.Request)
-			if err != nil && call.Peer.IsReady() {
+			if e.probes.recordCall(call.Peer.Name, err); err != nil && call.Peer.IsReady() {
 				e.config.Logger.Warn("aggregator left out of a round", "aggregator", call.Peer.Name,
 					"study_id", call.Request.GetStudyId(), "round", call.Request.GetRound(), "error", err)
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 )
 
@@ -118,7 +119,7 @@ func TestStagingWaitsForASlowDiskButNotForASilentReplica(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s.ledger.httpClient.Transport = replica
 			startTime := time.Now()
-			_, err := s.ledger.stageModel(t.Context(), []*fedfencev1.Member{{Address: "replica", Voter: true}}, new(fedfencev1.StageModelRequest))
+			_, err := s.ledger.stageModel(t.Context(), []*fedfencev1.Member{{Address: "replica", Voter: true}}, node.Timeouts{}, new(fedfencev1.StageModelRequest))
 			require.Equal(t, replica.syncTime == time.Hour, err != nil, "%+v: %v", replica, err)
 			require.LessOrEqual(t, time.Since(startTime), maxDuration)
 		})

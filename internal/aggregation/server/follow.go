@@ -28,6 +28,8 @@ func (s *server) runHeartbeats(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var latestStartTime, confirmedAt time.Time
+	// isRequested is set while an upload or a drain waits for the next heartbeat.
+	var isRequested bool
 	type result struct {
 		heartbeatAttempt
 		startTime   time.Time
@@ -39,7 +41,11 @@ func (s *server) runHeartbeats(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-s.quorumReadRequests:
+			isRequested = true
+			timer.Reset(retryDelay - time.Since(latestStartTime))
 		case <-timer.C:
+			isRequested = false
 			request := s.newHeartbeatRequest()
 			r := result{startTime: time.Now(), hasPresence: request.Presence != nil}
 			// Without an answer for this long, the ledger is not merely slow, and more calls would not help.
@@ -54,6 +60,9 @@ func (s *server) runHeartbeats(ctx context.Context) {
 				}
 			})
 		case r := <-results:
+			if r.err == nil {
+				s.contacts.recordAnswer(r.response, r.requestedAt, time.Now())
+			}
 			delay := retryDelay
 			if r.err == nil && s.updateDuplicateState(r.response) {
 				// Without a confirmation the view becomes stale, which stops all admission and coordination.
@@ -64,10 +73,10 @@ func (s *server) runHeartbeats(ctx context.Context) {
 				s.view.ConfirmFreshness(r.response, r.requestedAt, time.Now())
 				s.config.ServerList.ConfirmList(r.response)
 				if r.hasPresence {
-					delay = view.HeartbeatInterval - time.Since(r.requestedAt)
+					delay = time.Until(timeutil.GetNextMultiple(r.requestedAt, view.HeartbeatInterval))
 				}
 			}
-			if !r.startTime.Equal(latestStartTime) {
+			if isRequested || !r.startTime.Equal(latestStartTime) {
 				continue
 			}
 			if timer.Reset(delay); failing != (r.err != nil) && ctx.Err() == nil {
@@ -83,6 +92,7 @@ func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
 	// An aggregator whose view is stale can neither admit nor coordinate, so it does not claim to be ready.
 	if _, fresh := s.view.GetTime(time.Now()); fresh {
 		request.Presence = s.coordinator.NewPresence()
+		s.aggregator.GetReplicator().FillPresence(request.Presence)
 		request.Presence.PeerAddress, request.Presence.DeviceAddress = s.config.PeerAddress, s.config.Address
 		request.Presence.SecretGeneration = s.config.GetSecrets().Generation
 		request.Presence.CertificateSerialNumber = s.config.GetCredential().Leaf.SerialNumber.Bytes()
@@ -93,6 +103,13 @@ func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
 
 // runStream applies the consent stream until ctx ends.
 func (s *server) runStream(ctx context.Context) {
+	// The first heartbeat names the preferred replica, and the second moves there, so the snapshots do not all come from one seed.
+	for range 2 {
+		select {
+		case <-s.view.WatchConfirmations():
+		case <-ctx.Done():
+		}
+	}
 	for {
 		err := s.followStream(ctx)
 		s.config.Logger.Debug("consent stream ended", "position", s.view.GetPosition(), "error", err)
@@ -103,11 +120,14 @@ func (s *server) runStream(ctx context.Context) {
 }
 
 func (s *server) followStream(ctx context.Context) error {
-	replica, ctx, cancel := s.ledger.startCall(ctx, 0)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	replica, current := s.ledger.startStream()
+	stopWatching := context.AfterFunc(current, cancel)
+	defer func() { stopWatching() }()
 	silence := time.AfterFunc(streamSilenceTimeout, cancel)
 	defer silence.Stop()
-	stream, err := replica.rounds.Follow(ctx, &fedfencev1.FollowRequest{AfterPosition: s.view.StartStream()})
+	stream, err := replica.rounds.Follow(ctx, &fedfencev1.FollowRequest{AfterPosition: s.view.StartStream(), AcceptsMandateBlocks: true})
 	if err != nil {
 		return err
 	}
@@ -117,7 +137,14 @@ func (s *server) followStream(ctx context.Context) error {
 		_ = stream.Close()
 	}()
 	for stream.Receive() {
-		silence.Reset(streamSilenceTimeout)
+		// A large snapshot delays heartbeats, and must not start over at another replica for that.
+		if silence.Reset(streamSilenceTimeout); stream.Msg().GetSnapshotStart() {
+			stopWatching()
+		}
+		if stream.Msg().Position != nil {
+			stopWatching()
+			stopWatching = context.AfterFunc(current, cancel)
+		}
 		if err := s.aggregator.ApplyChanges(stream.Msg()); err != nil {
 			return fmt.Errorf("apply message from %s: %w", replica.address, err)
 		}

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,4 +62,54 @@ func TestKeepalivesOpenTheConnectionsThatAPublicationUses(t *testing.T) {
 	_, _ = s.ledger.getReplica(replicaAddress).rounds.StageModel(t.Context(), new(fedfencev1.StageModelRequest))
 	_, _ = s.peers.getClient(s.view.GetPresence().Aggregators[0]).Collect(t.Context(), new(fedfencev1.CollectRequest))
 	requireCounts(1)
+}
+
+func TestProbesOfHealthyNodesDoNotGrowWithTheirNumber(t *testing.T) {
+	const nodeCount, failedName, healthyProbeCount = 50, "7", 2
+	var schedule probeSchedule
+	runInterval := func() (names []string) {
+		var targets []probeTarget
+		for index := range nodeCount {
+			targets = append(targets, probeTarget{name: strconv.Itoa(index)})
+		}
+		for _, target := range schedule.selectTargets(targets) {
+			if names = append(names, target.name); target.name != failedName {
+				schedule.recordAnswer(target.name)
+			}
+		}
+		return names
+	}
+	require.Len(t, runInterval(), nodeCount)
+	probedNames := make(map[string]bool)
+	for range nodeCount / healthyProbeCount {
+		names := runInterval()
+		require.Len(t, names, healthyProbeCount+1)
+		require.Contains(t, names, failedName)
+		for _, name := range names {
+			probedNames[name] = true
+		}
+	}
+	require.Len(t, probedNames, nodeCount)
+	schedule.recordCall("49", context.DeadlineExceeded)
+	require.Contains(t, runInterval(), "49")
+}
+
+// causeContext reports the cause of its cancellation as its error.
+type causeContext struct{ context.Context }
+
+func (c causeContext) Err() error { return context.Cause(c.Context) }
+
+func TestUnansweredProbeClosesItsConnection(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 2)
+	address, counts := startCountingServer(t, cluster.Aggregators[1])
+	s := newServer(cluster.Aggregators[0], nil, new(stateFiles))
+	target := probeTarget{s.peers.httpClient, "peer", address}
+	s.probeNode(t.Context(), target)
+	// The deadline passes once the probe has its connection.
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	s.probeNode(httptrace.WithClientTrace(causeContext{ctx}, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cancel(context.DeadlineExceeded) }}), target)
+	require.Eventually(t, func() bool {
+		return sendKeepalive(t.Context(), target.client, address) == nil && counts.connections.Load() == 2
+	}, time.Minute, 10*time.Millisecond)
 }

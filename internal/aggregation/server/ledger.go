@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,16 +17,15 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	// hedgeDelay lets a heartbeat take two more paths before its aggregator stops counting as ready.
+	// hedgeDelay lets a heartbeat take two more paths before its aggregator stops counting as ready. A heartbeat that usually takes longer waits longer.
 	hedgeDelay = 300 * time.Millisecond
-	// leaderAvoidTime is how long after a failure the leader is reached through another replica.
-	leaderAvoidTime = 5 * time.Second
+	// maxExtraRoundTrip is how much more distant than the leader a follower may be, and still take its place.
+	maxExtraRoundTrip = 10 * time.Millisecond
 	// maxMessageBytes admits the sum of the largest model: 8 bytes for each of 16 Mi parameters.
 	maxMessageBytes = 160 << 20
 )
@@ -34,38 +35,67 @@ var clientOptions = connect.WithClientOptions(connect.WithAcceptCompression("gzi
 
 // replica is the client of one ledger replica.
 type replica struct {
-	address  string
-	rounds   fedfencev1connect.RoundServiceClient
-	studies  fedfencev1connect.StudyServiceClient
-	failedAt time.Time
+	address string
+	rounds  fedfencev1connect.RoundServiceClient
+	studies fedfencev1connect.StudyServiceClient
+	// calls ends when the replica has failed a heartbeat, so that no call waits on it. A new one then replaces it.
+	calls scope
 }
 
-// session is the use of one replica for all ledger calls. Ending it cancels
-// them, so that no call waits on a replica that has stopped answering heartbeats.
-type session struct {
-	*replica
+// scope ends the contexts that are bound to it.
+type scope struct {
 	ctx context.Context
 	end context.CancelFunc
 }
 
-// ledgerLink chooses the replica that an aggregator talks to: the leader if it
-// is reachable, and otherwise any replica that reaches it.
+// renewScope ends s, unless it is zero, and replaces it.
+func (s *scope) renewScope() {
+	if s.end != nil {
+		s.end()
+	}
+	s.ctx, s.end = context.WithCancel(context.Background())
+}
+
+// bindContext returns a context that ends with ctx, with the scope, or after timeout. A timeout of 0 means none.
+func (s *scope) bindContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	var cancel context.CancelFunc
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
+	stop := context.AfterFunc(s.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// ledgerLink chooses the replica that an aggregator talks to: the result of choosePreferredMember, or else any replica that
+// reaches the leader. A heartbeat is answered only once that replica has applied its position, so it also detects one that lags.
 type ledgerLink struct {
 	httpClient *http.Client
+	// name and site are those of this aggregator.
+	name, site string
+	// links has each replica's heartbeats under its address. They include the path to a majority, unlike the probes under its name.
+	links *node.LinkHealth
 	// isUnreachable is set from a heartbeat that no replica answered until the next answer.
 	isUnreachable atomic.Bool
 
 	mu       sync.Mutex
 	replicas []*replica
-	current  session
+	// current takes new calls. preferred, which may be nil, becomes current when it answers a heartbeat.
+	current, preferred *replica
+	// leader and responder, which may be nil, are those of the last heartbeat.
+	leader, responder *replica
+	// streams ends when current changes.
+	streams scope
 }
 
-func newLedgerLink(httpClient *http.Client, seeds []protocol.Server) *ledgerLink {
-	link := &ledgerLink{httpClient: httpClient}
+func newLedgerLink(httpClient *http.Client, seeds []protocol.Server, name, site string, links *node.LinkHealth) *ledgerLink {
+	link := &ledgerLink{httpClient: httpClient, name: name, site: site, links: links}
 	for _, seed := range seeds {
-		link.getReplicaLocked(seed.Address)
+		if r := link.getReplicaLocked(seed.Address); link.current == nil || site != "" && seed.Site == site {
+			link.setCurrentLocked(r)
+		}
 	}
-	link.startSessionLocked(link.replicas[0])
 	return link
 }
 
@@ -73,16 +103,17 @@ func (l *ledgerLink) getReplicaLocked(address string) *replica {
 	if i := slices.IndexFunc(l.replicas, func(r *replica) bool { return r.address == address }); i >= 0 {
 		return l.replicas[i]
 	}
-	r := l.newReplica(address)
+	r := newReplica(l.httpClient, address)
+	r.calls.renewScope()
 	l.replicas = append(l.replicas, r)
 	return r
 }
 
-func (l *ledgerLink) newReplica(address string) *replica {
+func newReplica(httpClient *http.Client, address string) *replica {
 	return &replica{
 		address: address,
-		rounds:  fedfencev1connect.NewRoundServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
-		studies: fedfencev1connect.NewStudyServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
+		rounds:  fedfencev1connect.NewRoundServiceClient(node.ProgressClient{Client: httpClient}, "https://"+address, clientOptions),
+		studies: fedfencev1connect.NewStudyServiceClient(node.ProgressClient{Client: httpClient}, "https://"+address, clientOptions),
 	}
 }
 
@@ -92,28 +123,26 @@ func (l *ledgerLink) getReplica(address string) *replica {
 	return l.getReplicaLocked(address)
 }
 
-func (l *ledgerLink) startSessionLocked(r *replica) {
-	if l.current.end != nil {
-		l.current.end()
+func (l *ledgerLink) setCurrentLocked(r *replica) {
+	if r != l.current {
+		l.current = r
+		l.streams.renewScope()
 	}
-	ctx, end := context.WithCancel(context.Background())
-	l.current = session{r, ctx, end}
 }
 
-// startCall returns the current replica, and a context that ends with the
-// session or after timeout. A timeout of 0 means none.
+// startCall returns the current replica, and a context that ends when that replica fails a heartbeat, or after timeout. A timeout of 0 means none.
 func (l *ledgerLink) startCall(ctx context.Context, timeout time.Duration) (*replica, context.Context, context.CancelFunc) {
 	l.mu.Lock()
-	current := l.current
-	l.mu.Unlock()
-	var cancel context.CancelFunc
-	if timeout > 0 {
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-	} else {
-		ctx, cancel = context.WithCancel(ctx)
-	}
-	stop := context.AfterFunc(current.ctx, cancel)
-	return current.replica, ctx, func() { stop(); cancel() }
+	defer l.mu.Unlock()
+	ctx, cancel := l.current.calls.bindContext(ctx, timeout)
+	return l.current, ctx, cancel
+}
+
+// startStream returns the current replica, and a context that ends when another one becomes current.
+func (l *ledgerLink) startStream() (*replica, context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current, l.streams.ctx
 }
 
 // heartbeatAttempt is the outcome of one call.
@@ -124,33 +153,61 @@ type heartbeatAttempt struct {
 	err         error
 }
 
-// sendHeartbeat returns the first response and the time of its request, and chooses the replica for later calls.
-// A slow attempt stays open while others are added, so load or an election alone ends no call in progress.
-func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, view.FreshnessBound)
-	defer cancel()
+// orderReplicas returns the preferred replica unless it is in its backoff, the current one, and the others by the ends of their backoffs.
+func (l *ledgerLink) orderReplicas() []*replica {
 	l.mu.Lock()
-	// idle holds the replicas without an open attempt: the current one, and then the others by their last failure.
-	idle := slices.DeleteFunc(slices.Clone(l.replicas), func(r *replica) bool { return r == l.current.replica })
-	slices.SortStableFunc(idle, compareFailureTimes)
-	idle = slices.Insert(idle, 0, l.current.replica)
-	l.mu.Unlock()
+	defer l.mu.Unlock()
+	first := []*replica{l.current}
+	if l.preferred != nil && l.preferred != l.current && !time.Now().Before(l.getRetryTime(l.preferred)) {
+		first = []*replica{l.preferred, l.current}
+	}
+	others := slices.DeleteFunc(slices.Clone(l.replicas), func(r *replica) bool { return slices.Contains(first, r) })
+	slices.SortStableFunc(others, l.compareRetryTimes)
+	return append(first, others...)
+}
+
+func (l *ledgerLink) getRetryTime(r *replica) time.Time {
+	return l.links.GetLink(r.address, time.Now()).RetryTime
+}
+
+func (l *ledgerLink) compareRetryTimes(a, b *replica) int {
+	return l.getRetryTime(a).Compare(l.getRetryTime(b))
+}
+
+// sendHeartbeat returns the first response and the time of its request, and chooses the replica for later calls. A slow attempt
+// stays open while others are added. One that another has passed fails only after its silence timeout, so distance ends no call in progress.
+func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, time.Time, error) {
+	// idle holds the replicas without an open attempt.
+	idle, deadline := l.orderReplicas(), time.Now().Add(view.FreshnessBound)
 	attempts, hedge := make(chan heartbeatAttempt, len(idle)), time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
-	delay := hedgeDelay
-	if l.isUnreachable.Load() {
-		// Replicas that start wait only briefly for known_position, so a silent replica must not delay it.
-		delay = retryDelay
-	}
+	// endAttempts has, for the latest attempt at each replica, a function that ends it at once or after its silence timeout.
+	endAttempts := make(map[*replica]func(isImmediate bool))
 	startAttempt := func() {
-		if hedge.Reset(delay); len(idle) > 0 {
-			attempt := heartbeatAttempt{replica: idle[0], requestedAt: time.Now()}
-			idle = idle[1:]
-			go func() {
-				attempt.response, attempt.err = attempt.rounds.Heartbeat(ctx, request)
-				attempts <- attempt
-			}()
+		if hedge.Reset(hedgeDelay); len(idle) == 0 {
+			return
 		}
+		attempt, timeouts := heartbeatAttempt{replica: idle[0], requestedAt: time.Now()}, l.links.GetTimeouts(idle[0].address)
+		if idle = idle[1:]; l.isUnreachable.Load() {
+			// Replicas that start wait only briefly for known_position, so a silent replica must not delay it.
+			hedge.Reset(retryDelay)
+		} else {
+			hedge.Reset(max(hedgeDelay, timeouts.RoundTrip*5/4))
+		}
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		endAttempts[attempt.replica] = func(isImmediate bool) {
+			if isImmediate {
+				cancel()
+			} else if ctx.Err() == nil {
+				time.AfterFunc(timeouts.Silence-time.Since(attempt.requestedAt), cancel)
+			}
+		}
+		go func() {
+			attempt.response, attempt.err = attempt.rounds.Heartbeat(ctx, request)
+			cancel()
+			l.recordAttempt(attempt)
+			attempts <- attempt
+		}()
 	}
 	startAttempt()
 	for failureCount := 0; ; {
@@ -158,8 +215,12 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 		case <-hedge.C:
 			startAttempt()
 		case attempt := <-attempts:
-			if l.recordAttempt(attempt); attempt.err == nil {
+			if attempt.err == nil {
 				l.isUnreachable.Store(false)
+				deposed := l.recordResponse(attempt)
+				for r, endAttempt := range endAttempts {
+					endAttempt(r == deposed)
+				}
 				return attempt.response, attempt.requestedAt, nil
 			}
 			idle = append(idle, attempt.replica)
@@ -176,97 +237,91 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 	}
 }
 
-func compareFailureTimes(a, b *replica) int { return a.failedAt.Compare(b.failedAt) }
-
-// recordAttempt leaves the current replica if it has failed, if a later attempt has passed it, or for the leader.
-func (l *ledgerLink) recordAttempt(attempt heartbeatAttempt) {
+// getHeartbeatDelay returns the queueing delay of the heartbeats to the current replica.
+// It subtracts their deviation, because a queue delays every heartbeat, and a busy replica only some.
+func (l *ledgerLink) getHeartbeatDelay() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	next := attempt.replica
-	if attempt.err != nil {
-		if attempt.failedAt = time.Now(); next != l.current.replica {
-			return
-		}
-		l.startSessionLocked(slices.MinFunc(l.replicas, compareFailureTimes))
+	link := l.links.GetLink(l.current.address, time.Now())
+	return link.RoundTrip - link.RoundTripDeviation - link.BaseRoundTrip
+}
+
+// recordAttempt feeds the link health table. After a failure it ends the replica's calls, and leaves the replica.
+func (l *ledgerLink) recordAttempt(attempt heartbeatAttempt) {
+	call := l.links.StartCall(attempt.address, attempt.requestedAt)
+	if attempt.err == nil {
+		call.RecordReply(time.Now())
 		return
 	}
-	if next != l.current.replica {
-		l.current.failedAt = time.Now()
+	call.RecordFailure(time.Now())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if attempt.calls.renewScope(); attempt.replica != l.current {
+		return
 	}
+	if l.responder != nil && l.getRetryTime(l.responder).IsZero() {
+		l.setCurrentLocked(l.responder)
+	} else {
+		l.setCurrentLocked(slices.MinFunc(l.replicas, l.compareRetryTimes))
+	}
+}
+
+// recordResponse takes a heartbeat's first response. It returns the replica that has just lost the leadership, or nil.
+func (l *ledgerLink) recordResponse(attempt heartbeatAttempt) (deposed *replica) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var leader, preferred *replica
 	for _, member := range attempt.response.GetMembers() {
 		if protocol.IsGateway(member.GetName()) {
 			continue
 		}
-		known := l.getReplicaLocked(member.GetAddress())
-		if member.GetName() == attempt.response.GetLeader() && time.Since(known.failedAt) > leaderAvoidTime {
-			next = known
+		if known := l.getReplicaLocked(member.GetAddress()); member.GetName() == attempt.response.GetLeader() {
+			leader = known
 		}
 	}
-	if next != l.current.replica {
-		l.startSessionLocked(next)
+	if member := l.choosePreferredMember(attempt.response); member != nil {
+		preferred = l.getReplicaLocked(member.GetAddress())
 	}
+	if leader != l.leader {
+		deposed = l.leader
+	}
+	l.leader, l.responder, l.preferred = leader, attempt.replica, preferred
+	if attempt.replica == l.preferred || !l.getRetryTime(l.current).IsZero() {
+		l.setCurrentLocked(attempt.replica)
+	}
+	return deposed
 }
 
-// stageModel sends the request to every voter and returns once a majority has
-// fsynced the model. The other transfers continue, which spares their repair.
-// Of a request with a derivation it sends only that, to the voters that have the earlier terms.
-func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Member, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
-	type outcome struct {
-		holder *fedfencev1.ModelHolder
-		err    error
+// choosePreferredMember spreads the aggregators over the followers and gateways of their own site, or else of the leader's,
+// by rendezvous hashing. It returns the leader only if no other is as near, and nil if the reply names no member.
+func (l *ledgerLink) choosePreferredMember(reply *fedfencev1.HeartbeatResponse) *fedfencev1.Member {
+	members := slices.DeleteFunc(slices.Clone(reply.GetMembers()), func(member *fedfencev1.Member) bool {
+		return !member.GetVoter() && !protocol.IsGateway(member.GetName())
+	})
+	leaderIndex := slices.IndexFunc(members, func(member *fedfencev1.Member) bool { return member.GetName() == reply.GetLeader() })
+	if leaderIndex < 0 {
+		return nil
 	}
-	voters := slices.DeleteFunc(slices.Clone(members), func(member *fedfencev1.Member) bool { return !member.GetVoter() })
-	outcomes := make(chan outcome, len(voters))
-	derivation := request.GetDerivation()
-	timeout := getTransferTimeout(len(request.GetModel()) + len(derivation.GetLastTerm()))
-	if derivation != nil {
-		request = &fedfencev1.StageModelRequest{StudyId: request.GetStudyId(), Round: request.GetRound(), Derivation: derivation, Manifest: request.GetManifest()}
+	leader, now := members[leaderIndex], time.Now()
+	leaderRoundTrip := l.links.GetLink(leader.GetName(), now).BaseRoundTrip
+	computePenalty := func(member *fedfencev1.Member) (penalty int) {
+		// Probes measure the voters, also where no site is configured.
+		link := l.links.GetLink(member.GetName(), now)
+		for _, hasFault := range []bool{
+			link.IsUnreachable || now.Before(l.links.GetLink(member.GetAddress(), now).RetryTime),
+			member.GetSite() != l.site, member.GetSite() != l.site && member.GetSite() != leader.GetSite(),
+			leaderRoundTrip > 0 && link.BaseRoundTrip > leaderRoundTrip+maxExtraRoundTrip, member == leader,
+		} {
+			if penalty *= 2; hasFault {
+				penalty++
+			}
+		}
+		return penalty
 	}
-	for _, voter := range voters {
-		isVoter := func(holder *fedfencev1.ModelHolder) bool { return holder.GetRaftId() == voter.GetRaftId() }
-		if len(derivation.GetTermHashes()) > 1 && !slices.ContainsFunc(derivation.GetTermHolders(), isVoter) {
-			outcomes <- outcome{err: fmt.Errorf("%s lacks the earlier terms", voter.GetName())}
-			continue
-		}
-		go func() {
-			response, err := l.stageAtReplica(ctx, voter.GetAddress(), request, timeout)
-			outcomes <- outcome{response.GetHolder(), err}
-		}()
+	computeScore := func(member *fedfencev1.Member) []byte {
+		return new(sha256.Sum256([]byte(l.name + " " + member.GetName())))[:]
 	}
-	var holders []*fedfencev1.ModelHolder
-	var errs []error
-	for 2*len(holders) <= len(voters) {
-		if 2*len(errs) >= len(voters) {
-			return nil, fmt.Errorf("%d of %d voters did not store the model: %w", len(errs), len(voters), errors.Join(errs...))
-		}
-		if o := <-outcomes; o.err != nil {
-			errs = append(errs, o.err)
-		} else {
-			holders = append(holders, o.holder)
-		}
-	}
-	return holders, nil
-}
-
-// stageAtReplica also counts the replica's answers to keepalives as progress, because no byte moves during its fsyncs.
-func (l *ledgerLink) stageAtReplica(
-	ctx context.Context, address string, request *fedfencev1.StageModelRequest, timeout time.Duration,
-) (*fedfencev1.StageModelResponse, error) {
-	// maxSyncTime lets two stagings fail, and a successor publish, within the shortest publication window.
-	const keepaliveInterval, maxSyncTime = 500 * time.Millisecond, 8 * time.Second
-	stageContext, stop := node.WithProgressTimeout(ctx, timeout)
-	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, maxSyncTime)
-	defer cancel()
-	go func() {
-		for timeutil.Sleep(ctx, keepaliveInterval) == nil && sendKeepalive(ctx, l.httpClient, address) == nil {
-			node.RecordProgress(stageContext)
-		}
-	}()
-	return l.getReplica(address).rounds.StageModel(stageContext, request)
-}
-
-// getTransferTimeout allows a replica 2 s, plus 1 s for every 10 MB, to read or store a model.
-func getTransferTimeout(sizeBytes int) time.Duration {
-	return 2*time.Second + time.Duration(sizeBytes)*100*time.Nanosecond
+	return slices.MinFunc(members, func(a, b *fedfencev1.Member) int {
+		return cmp.Or(cmp.Compare(computePenalty(a), computePenalty(b)), bytes.Compare(computeScore(a), computeScore(b)))
+	})
 }

@@ -11,11 +11,15 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/base/machine"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	// delayLifetime exceeds the 250 ms between a delayed replica's reports.
 	delayLifetime = 400 * time.Millisecond
+	// idleUtilizationLifetime saves reads of /proc/stat, each of which costs as much as several check-ins.
+	idleUtilizationLifetime = 4 * time.Second
 	// watchRetryInterval also applies to a replica whose release lacks WatchLoad.
 	watchRetryInterval = time.Second
 )
@@ -26,6 +30,9 @@ type ledgerLoads struct {
 
 	mu    sync.Mutex
 	meter machine.UtilizationMeter
+	// utilization is the latest result of meter, from utilizationTime.
+	utilization     float64
+	utilizationTime time.Time
 	// reports has a key for each address with a WatchLoad call in progress.
 	reports map[string]loadReport
 }
@@ -42,13 +49,20 @@ func newLedgerLoads(hasLocalDevices bool) *ledgerLoads {
 
 // runLoadWatches keeps a WatchLoad call open to each member until ctx ends.
 func (s *server) runLoadWatches(ctx context.Context, tasks *errgroup.Group) {
-	for l := s.loads; timeutil.Sleep(ctx, watchRetryInterval) == nil; {
+	// A dead connection to one of many gateways only delays its reports.
+	gatewayClient := s.config.NewQuietPeerClient(pki.RoleLedger)
+	defer gatewayClient.CloseIdleConnections()
+	for l := s.loads; timeutil.SleepUntilMultiple(ctx, watchRetryInterval) == nil; {
 		members := s.view.GetPresence().Replicas
 		l.mu.Lock()
 		for _, member := range members {
 			if _, isWatched := l.reports[member.GetAddress()]; !isWatched {
 				l.reports[member.GetAddress()] = loadReport{}
-				tasks.Go(func() error { l.watchReplica(ctx, s.ledger.newReplica(member.GetAddress())); return nil })
+				client := s.ledger.httpClient
+				if protocol.IsGateway(member.GetName()) {
+					client = gatewayClient
+				}
+				tasks.Go(func() error { l.watchReplica(ctx, newReplica(client, member.GetAddress())); return nil })
 			}
 		}
 		l.mu.Unlock()
@@ -76,8 +90,8 @@ func (l *ledgerLoads) addReport(address string, message *fedfencev1.WatchLoadRes
 	}
 }
 
-// measureLoad returns the load since its last call.
-func (l *ledgerLoads) measureLoad(now time.Time) schedule.LedgerLoad {
+// measureLoad returns the load since its last call. Unless isBusy or a replica reports a delay, its utilization is up to idleUtilizationLifetime old.
+func (l *ledgerLoads) measureLoad(now time.Time, isBusy bool) schedule.LedgerLoad {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	load, sharesCores := schedule.LedgerLoad{CoreCount: len(l.meter.Cores.Indexes), HasLocalDevices: l.hasLocalDevices}, false
@@ -90,7 +104,10 @@ func (l *ledgerLoads) measureLoad(now time.Time) schedule.LedgerLoad {
 		}
 	}
 	if sharesCores {
-		load.Utilization = l.meter.MeasureUtilization()
+		if isBusy || load.LocalDelay > 0 || now.Sub(l.utilizationTime) >= idleUtilizationLifetime {
+			l.utilization, l.utilizationTime = l.meter.MeasureUtilization(), now
+		}
+		load.Utilization = l.utilization
 	}
 	return load
 }

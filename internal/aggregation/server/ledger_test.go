@@ -1,8 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,19 +17,35 @@ import (
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/machine"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// delayedReplica answers a heartbeat after delay, and names "a" as the leader.
+const unmeasuredSilenceTimeout = 1900 * time.Millisecond
+
+func newMockLink(site string, addresses ...string) *ledgerLink {
+	var seeds []protocol.Server
+	for _, address := range addresses {
+		seeds = append(seeds, protocol.Server{Address: address})
+	}
+	return newLedgerLink(nil, seeds, "aggregator", site, new(node.LinkHealth))
+}
+
+// delayedReplica answers a heartbeat after delay. It names leader, or else "a", as the leader. Only "b" is in the site "near".
 type delayedReplica struct {
 	fedfencev1connect.RoundServiceClient
-	delay time.Duration
-	err   error
+	delay  time.Duration
+	err    error
+	leader string
 }
 
 func (r delayedReplica) Heartbeat(ctx context.Context, _ *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
-	return &fedfencev1.HeartbeatResponse{Leader: "a", Members: []*fedfencev1.Member{{Name: "a", Address: "a"}}}, errors.Join(timeutil.Sleep(ctx, r.delay), r.err)
+	members := []*fedfencev1.Member{{Name: "a", Address: "a", Voter: true}}
+	if r.leader != "" {
+		members = append(members, &fedfencev1.Member{Name: "b", Address: "b", Site: "near", Voter: true})
+	}
+	return &fedfencev1.HeartbeatResponse{Leader: cmp.Or(r.leader, "a"), Members: members}, errors.Join(timeutil.Sleep(ctx, r.delay), r.err)
 }
 
 func TestHeartbeatSucceedsWhileAnyReplicaAnswers(t *testing.T) {
@@ -45,11 +65,11 @@ func TestHeartbeatSucceedsWhileAnyReplicaAnswers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				link := newLedgerLink(nil, []protocol.Server{{Address: "a"}, {Address: "b"}, {Address: "c"}})
+				link := newMockLink("", "a", "b", "c")
 				for i, r := range link.replicas {
 					r.rounds = test.replicas[i]
 				}
-				startTime, first := time.Now(), link.current
+				startTime, first := time.Now(), link.current.calls
 				_, _, err := link.sendHeartbeat(t.Context(), nil)
 				require.Equal(t, test.expectedDuration, time.Since(startTime))
 				if test.expectedAddress == "" {
@@ -57,6 +77,8 @@ func TestHeartbeatSucceedsWhileAnyReplicaAnswers(t *testing.T) {
 					return
 				}
 				require.NoError(t, err)
+				time.Sleep(time.Until(startTime.Add(unmeasuredSilenceTimeout)))
+				synctest.Wait()
 				require.Equal(t, test.expectedAddress, link.current.address)
 				require.Equal(t, test.expectedAddress == "a", first.ctx.Err() == nil, "calls in progress end only with their replica")
 			})
@@ -77,11 +99,10 @@ func (r *recoveringReplica) Heartbeat(context.Context, *fedfencev1.HeartbeatRequ
 
 func TestSilentReplicasDoNotDelayEvidenceForRecoveringOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, recovering := newLedgerLink(nil, []protocol.Server{{Address: "a"}, {Address: "b"}, {Address: "c"}}), new(recoveringReplica)
+		link, recovering := newMockLink("", "a", "b", "c"), new(recoveringReplica)
 		link.replicas[0].rounds, link.replicas[1].rounds, link.replicas[2].rounds = delayedReplica{delay: time.Hour}, delayedReplica{delay: time.Hour}, recovering
 		for range 3 {
-			link.startSessionLocked(link.replicas[0])
-			link.replicas[1].failedAt = time.Time{}
+			link.current, link.links = link.replicas[0], new(node.LinkHealth)
 			_, _, err := link.sendHeartbeat(t.Context(), nil)
 			require.Error(t, err)
 		}
@@ -98,17 +119,17 @@ func TestLoadSeparatesLocalReplicasAndExpiresReports(t *testing.T) {
 		loads.addReport(bootID, &fedfencev1.WatchLoadResponse{BootId: bootID, CoreIndexes: []uint64{0}}, now)
 		loads.addReport(bootID, &fedfencev1.WatchLoadResponse{ConsentDelayMs: delayMs}, now)
 	}
-	load := loads.measureLoad(now)
+	load := loads.measureLoad(now, true)
 	require.Equal(t, 30*time.Millisecond, load.LocalDelay)
 	require.Equal(t, 90*time.Millisecond, load.Delay)
-	require.Zero(t, loads.measureLoad(now.Add(time.Second)).Delay)
+	require.Zero(t, loads.measureLoad(now.Add(time.Second), true).Delay)
 }
 
 func TestViewStaysFreshWhileHeartbeatsTakeOverHalfTheBound(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 1, 1)
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(cluster.Aggregators[0], nil, new(stateFiles))
-		s.ledger = newLedgerLink(nil, []protocol.Server{{Address: "a"}})
+		s.ledger = newMockLink("", "a")
 		s.ledger.replicas[0].rounds = delayedReplica{delay: 1300 * time.Millisecond}
 		require.NoError(t, s.view.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64)}))
 		go s.runHeartbeats(t.Context())
@@ -121,17 +142,92 @@ func TestViewStaysFreshWhileHeartbeatsTakeOverHalfTheBound(t *testing.T) {
 	})
 }
 
-// This is an expected failure: it passes while journal/bugs/distant-leader-cancels-commits.md is open.
-func TestKnownBugHeartbeatCancelsCallsAtADistantLeader(t *testing.T) {
+func sendHeartbeats(t *testing.T, link *ledgerLink, count int) {
+	for range count {
+		_, _, err := link.sendHeartbeat(t.Context(), nil)
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestFasterHeartbeatCancelsNoCallAtADistantLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 440 * time.Millisecond
-		link := newLedgerLink(nil, []protocol.Server{{Address: "a"}, {Address: "b"}})
+		link := newMockLink("", "a", "b")
 		link.replicas[0].rounds, link.replicas[1].rounds = delayedReplica{delay: 3 * roundTrip}, delayedReplica{delay: 2 * roundTrip}
 		_, callCtx, cancel := link.startCall(t.Context(), 0)
 		defer cancel()
-		_, _, err := link.sendHeartbeat(t.Context(), nil)
-		require.NoError(t, err)
-		synctest.Wait()
-		require.ErrorIs(t, callCtx.Err(), context.Canceled, "if the call now continues, update distant-leader-cancels-commits.md")
+		sendHeartbeats(t, link, 20)
+		require.NoError(t, callCtx.Err())
 	})
+}
+
+func TestCallsAtAPausedLeaderEndSoonWithinOneSite(t *testing.T) {
+	for nextLeader, expectedDuration := range map[string]time.Duration{"a": 400 * time.Millisecond, "b": hedgeDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newMockLink("", "a", "b")
+			link.replicas[0].rounds, link.replicas[1].rounds = delayedReplica{}, delayedReplica{leader: nextLeader}
+			sendHeartbeats(t, link, 5)
+			_, callCtx, cancel := link.startCall(t.Context(), 0)
+			defer cancel()
+			link.replicas[0].rounds = delayedReplica{delay: time.Hour}
+			startTime := time.Now()
+			go sendHeartbeats(t, link, 1)
+			<-callCtx.Done()
+			require.InDelta(t, expectedDuration, time.Since(startTime), float64(time.Millisecond))
+			time.Sleep(time.Second)
+			current, _, cancel := link.startCall(t.Context(), 0)
+			defer cancel()
+			require.Equal(t, "b", current.address)
+		})
+	}
+}
+
+func TestAggregatorUsesTheVoterInItsSiteWhileThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, healthy := newMockLink("near", "a", "b"), delayedReplica{leader: "a"}
+		link.replicas[0].rounds = healthy
+		_, callCtx, cancel := link.startCall(t.Context(), 0)
+		defer cancel()
+		for _, phase := range []struct {
+			near            delayedReplica
+			expectedAddress string
+		}{{healthy, "b"}, {delayedReplica{err: errors.New("replica is recovering")}, "a"}, {healthy, "b"}} {
+			link.replicas[1].rounds = phase.near
+			_, streamCtx := link.startStream()
+			sendHeartbeats(t, link, 40)
+			require.Equal(t, phase.expectedAddress, link.current.address)
+			require.Error(t, streamCtx.Err(), "the stream moves to the current replica")
+		}
+		require.NoError(t, callCtx.Err(), "a call at a healthy replica continues")
+	})
+}
+
+func TestAggregatorsSpreadOverTheNearMembersOtherThanTheLeader(t *testing.T) {
+	members := []*fedfencev1.Member{
+		{Name: "leader", Site: "a", Voter: true}, {Name: "follower", Site: "a", Voter: true}, {Name: "learner", Site: "a"},
+		{Name: "gateway-0", Site: "a"}, {Name: "remote", Site: "b", Voter: true},
+	}
+	for _, member := range members {
+		member.Address = member.GetName() + ":1"
+	}
+	listChoices := func(site string, recordCalls func(*node.LinkHealth)) []string {
+		names := make(map[string]bool)
+		for index := range 64 {
+			link := newMockLink(site, "seed")
+			link.name = fmt.Sprint("aggregator-", index)
+			recordCalls(link.links)
+			names[link.choosePreferredMember(&fedfencev1.HeartbeatResponse{Leader: "leader", Members: members}).GetName()] = true
+		}
+		return slices.Sorted(maps.Keys(names))
+	}
+	for site, expected := range map[string][]string{"a": {"follower", "gateway-0"}, "b": {"remote"}, "c": {"follower", "gateway-0"}} {
+		require.Equal(t, expected, listChoices(site, func(*node.LinkHealth) {}), site)
+	}
+	require.Equal(t, []string{"leader"}, listChoices("a", func(links *node.LinkHealth) {
+		now := time.Now()
+		links.StartCall("gateway-0:1", now).RecordFailure(now.Add(time.Minute))
+		links.RecordProbe("leader", now.Add(-time.Millisecond), now, true)
+		links.RecordProbe("follower", now.Add(-100*time.Millisecond), now, true)
+	}), "the gateway has failed a heartbeat, and the follower is distant")
 }

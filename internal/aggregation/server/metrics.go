@@ -14,6 +14,15 @@ func (s *server) registerMetrics(store *retention.Store) {
 	addGauge := func(name, help string, read func() float64) {
 		s.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "fedfence_aggregator_" + name, Help: help}, read))
 	}
+	addCounter := func(name, help string, read func() uint64) {
+		s.config.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "fedfence_aggregator_" + name, Help: help}, func() float64 { return float64(read()) }))
+	}
+	addCounter("updates_accepted_alone_total", "Updates that were acknowledged without a mirror.", s.aggregator.CountAcceptedAlone)
+	addCounter("lost_updates_total", "Acknowledged updates that no aggregator supplied, in the rounds that this one coordinated.", s.coordinator.CountLostUpdates)
+	addCounter("lost_shares_total", "Shares of failed aggregators whose counts nobody supplied, in the rounds that this one coordinated.", s.coordinator.CountLostShares)
+	addGauge("unmirrored_updates", "Updates of open rounds that only this aggregator retains.", func() float64 {
+		return float64(s.aggregator.GetReplicator().CountUnmirrored())
+	})
 	startedAt := time.Now()
 	addGauge("view_age_seconds", "Time since the last quorum-confirmed read that the view has reached, or since the start.", func() float64 {
 		return min(time.Since(s.view.GetConfirmedAt()), time.Since(startedAt)).Seconds()
@@ -21,7 +30,7 @@ func (s *server) registerMetrics(store *retention.Store) {
 	addGauge("view_position", "Ledger position through which the view is complete.", func() float64 {
 		return float64(s.view.GetPosition())
 	})
-	addGauge("retained_memory_bytes", "Memory that holds the updates of open rounds.", func() float64 {
+	addGauge("retained_memory_bytes", "Memory that holds the updates of open rounds, and their copies.", func() float64 {
 		return float64(store.GetUsedBytes())
 	})
 	addGauge("cohort_capacity_ratio", "Smallest fraction of a study's cohort that the aggregators have capacity for.", s.getCohortFraction)

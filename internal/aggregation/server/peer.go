@@ -3,18 +3,19 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
@@ -35,11 +36,18 @@ const (
 type peerService struct{ *server }
 
 func (s peerService) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
-	timeout := time.After(viewLagTimeout)
+	// Requests that overlap would each start a recount, which calls every aggregator.
+	stored, _ := s.environment.quotaLocks.LoadOrStore(request.GetStudyId(), semaphore.NewWeighted(1))
+	lock := stored.(*semaphore.Weighted)
+	timeout := time.After(viewLagTimeout + s.coordinator.GetTimeouts().RoundTrip/2)
 	for {
 		changed := s.view.WatchChanges()
-		response, err := s.coordinator.GrantQuota(ctx, request)
-		if !errors.Is(err, coordinator.ErrNotCoordinating) {
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		// The next requests need the recount, also if this one is canceled.
+		response, err := s.coordinator.GrantQuota(context.WithoutCancel(ctx), request)
+		if lock.Release(1); !errors.Is(err, coordinator.ErrNotCoordinating) {
 			return response, err
 		}
 		select {
@@ -51,17 +59,7 @@ func (s peerService) RequestQuota(ctx context.Context, request *fedfencev1.Reque
 }
 
 func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQuotaRequest) (*fedfencev1.ReturnQuotaResponse, error) {
-	response := s.aggregator.ReturnQuota(request)
-	response.Usage.KnownLimits = slices.Concat(response.GetUsage().GetKnownLimits(), s.coordinator.ListGrantedLimits(request))
-	return response, nil
-}
-
-func (s peerService) PushBookings(_ context.Context, request *fedfencev1.PushBookingsRequest) (*fedfencev1.PushBookingsResponse, error) {
-	response, err := s.bookingSync.ReceiveBookings(request)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	return response, nil
+	return s.aggregator.ReturnQuota(request), nil
 }
 
 func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
@@ -80,16 +78,21 @@ func (s peerService) GetProgress(_ context.Context, request *fedfencev1.GetProgr
 	return response, nil
 }
 
-// isCallPermitted admits a ledger only to the counts, which it relays to a study's readers.
+// isCallPermitted admits a ledger only to the counts, which it relays to a study's readers, and an operator only to the last ledger contact.
 func isCallPermitted(role pki.Role, procedure string) bool {
+	if procedure == fedfencev1connect.RecoveryServiceGetLedgerContactProcedure {
+		return role == pki.RoleOperator
+	}
 	return role == pki.RoleAggregator || role == pki.RoleLedger && procedure == fedfencev1connect.AggregatorServiceGetProgressProcedure
 }
 
 // newPeerServer returns the server of the peer port. Only aggregators may
 // collect, because the difference between two collections is one patient's update.
 func (s *server) newPeerServer() *httpserver.Server {
-	_, handler := fedfencev1connect.NewAggregatorServiceHandler(peerService{s},
-		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes))
+	handler := http.NewServeMux()
+	handler.Handle(fedfencev1connect.NewRecoveryServiceHandler(s.contacts, connect.WithReadMaxBytes(1<<10)))
+	handler.Handle(fedfencev1connect.NewAggregatorServiceHandler(peerService{s},
+		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes)))
 	errorWriter := connect.NewErrorWriter()
 	return httpserver.New(httpserver.Config{
 		Handler: s.config.RefuseRevokedNodes(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -99,7 +102,8 @@ func (s *server) newPeerServer() *httpserver.Server {
 			}
 			handler.ServeHTTP(writer, request)
 		})),
-		TLS: s.config.NewServerTLSConfig(), MaxConnectionCount: maxPeerConnectionCount, Logger: s.config.Logger,
+		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){mirror.Protocol: s.serveMirrorStream},
+		TLS:           s.config.NewServerTLSConfig(), WatchCertificate: s.config.WatchCertificate, MaxConnectionCount: maxPeerConnectionCount, Logger: s.config.Logger,
 	})
 }
 
@@ -110,14 +114,6 @@ type peerClients struct {
 	httpClient *http.Client
 	// remote maps a peer address to its client.
 	remote sync.Map
-	// transferCounts maps a peer's name to the result of getTransferCount.
-	transferCounts sync.Map
-}
-
-// getTransferCount returns the number of sums that are being collected from peer.
-func (c *peerClients) getTransferCount(peer view.Peer) *atomic.Int64 {
-	count, _ := c.transferCounts.LoadOrStore(peer.Name, new(atomic.Int64))
-	return count.(*atomic.Int64)
 }
 
 func (c *peerClients) getClient(peer view.Peer) fedfencev1connect.AggregatorServiceClient {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -32,10 +33,12 @@ const DefaultMemoryBudgetBytes = 2 << 30
 
 const (
 	// heapReserveBytes is the part of the budget that is left for sums, models and
-	// garbage. It suffices for one model of a million parameters: see journal/large-models.md.
+	// garbage. It suffices for one model of a million parameters: see journal/decisions/large-models.md.
 	heapReserveBytes = 224 << 20
 	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
 	drainStaleTimeout = 5 * time.Second
+	// handoverTimeout ends the wait for adoption and for successors, once mirrors retain every update. Supervisors commonly allow 10 s.
+	handoverTimeout   = 8 * time.Second
 	drainPollInterval = 50 * time.Millisecond
 )
 
@@ -44,6 +47,8 @@ type Options struct {
 	// MemoryBudgetBytes bounds the memory for updates, retained and in transit.
 	// Retained updates beyond it are encrypted and written to the data directory.
 	MemoryBudgetBytes int64
+	// HasPSKResumption lets returning devices connect without public-key operations. Without it, mirror streams too use only crypto/tls.
+	HasPSKResumption bool
 }
 
 type server struct {
@@ -51,41 +56,52 @@ type server struct {
 	view        *view.View
 	aggregator  *round.Aggregator
 	coordinator *coordinator.Coordinator
-	bookingSync *round.BookingSync
 	ledger      *ledgerLink
 	loads       *ledgerLoads
 	peers       *peerClients
 	files       *stateFiles
 	environment *environment
 	ownership   *ownershipLog
+	contacts    *contactTracker
 	duplicate   duplicateState
+	links       node.LinkHealth
+	streams     mirrorStreams
+	// quorumReadRequests has capacity 1.
+	quorumReadRequests chan struct{}
 }
 
 func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
-	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
-	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
+	s := &server{config: config, files: files, view: view.New()}
+	s.ledger = newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers, config.Name, config.Site, &s.links)
+	s.quorumReadRequests = make(chan struct{}, 1)
+	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewQuietPeerClient(pki.RoleAggregator)}
 	s.environment, s.ownership = &environment{server: s}, newOwnershipLog(config.Name, config.Logger, config.Metrics)
+	s.contacts = newContactTracker(config, s.view)
 	macKey, scheduleKey := deriveKeys(config.GetSecrets())
+	s.coordinator = coordinator.New(coordinator.Config{
+		Name: config.Name, Site: config.Site, View: s.view, Links: &s.links, Environment: s.environment, Logger: config.Logger,
+		PlanRound: func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan {
+			return s.aggregator.PlanRound(study, timeMs)
+		},
+	})
 	s.aggregator = round.New(round.Config{
 		Name: config.Name, Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
-		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart,
+		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart, Links: &s.links, GetGrantedQuota: s.coordinator.GetGrantedQuota,
 		View: s.view, Retention: store, Environment: savingEnvironment{s.environment}, RunInBackground: func(task func()) { go task() },
 	})
-	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: s.environment, Logger: config.Logger})
-	s.bookingSync = s.aggregator.NewBookingSync(config.Name, s.coordinator.ListGrantedLimits)
 	return s
 }
 
-// RunNode serves until ctx ends. It then drains: it refuses devices, hands its
-// studies to other coordinators, and returns once every round that holds its
-// updates has ended. RunNode closes both listeners.
+// RunNode serves until ctx ends. It then drains: it refuses devices, and hands its
+// studies and updates to other aggregators. If none can take the updates, it returns
+// once their rounds have ended. RunNode closes both listeners.
 func RunNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
 	defer deviceListener.Close()
 	defer peerListener.Close()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	devicePort := deviceapi.NewConfig(config, options.MemoryBudgetBytes)
+	devicePort := deviceapi.NewConfig(config, options.MemoryBudgetBytes, options.HasPSKResumption)
 	store, err := retention.NewStore(options.MemoryBudgetBytes-devicePort.UploadBudgetBytes-devicePort.BallastBytes-heapReserveBytes, config.DataDirectory)
 	if err != nil {
 		return err
@@ -97,9 +113,16 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	}
 	s := newServer(config, store, files)
 	s.loads = newLedgerLoads(deviceListener.Addr().(*net.TCPAddr).IP.IsLoopback())
+	s.streams.usesOwnRecords = options.HasPSKResumption
 	s.restoreState()
-	devicePort.DeclinesHandshake, devicePort.FinishBatch = s.aggregator.DeclinesHandshake, s.environment.verifier.FinishBatch
+	devicePort.DeclinesHandshake = s.aggregator.DeclinesHandshake
+	devicePort.FinishBatch = func() {
+		s.environment.verifier.FinishBatch()
+		runtime.Gosched() // The verified uploads join the mirror's batch.
+		s.aggregator.GetReplicator().FinishBatch()
+	}
 	defer s.aggregator.Close()
+	defer s.streams.closeAllStreams()
 	defer s.ledger.httpClient.CloseIdleConnections()
 	defer s.peers.httpClient.CloseIdleConnections()
 	s.registerMetrics(store)
@@ -126,8 +149,12 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	tasks.Go(func() error { s.runAddressChecks(serving); return nil })
 	tasks.Go(func() error { s.runLoadWatches(serving, tasks); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
-	tasks.Go(func() error { s.runBookingSync(serving, tasks); return nil })
-	tasks.Go(func() error { s.runBookingSaves(serving); return nil })
+	tasks.Go(func() error { s.contacts.runSaves(serving); return nil })
+	tasks.Go(func() error { s.contacts.runMeter.RunUntilDone(serving, time.Now); return nil })
+	tasks.Go(func() error { s.runDiscards(serving); return nil })
+	tasks.Go(func() error { s.runAdoption(serving); return nil })
+	tasks.Go(func() error { s.runMirrorRepair(serving); return nil })
+	tasks.Go(func() error { s.runTallySaves(serving); return nil })
 	tasks.Go(func() error { s.runKeepalives(serving); return nil })
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error { return deviceapi.ServeListener(serving, deviceListener, devicePort) })
@@ -205,16 +232,25 @@ func (s *server) runDriver(ctx context.Context, studyID uint32) {
 }
 
 func (s *server) drainRounds(ctx context.Context) {
-	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
+	s.config.Logger.Info("draining; a second signal stops at once and loses the updates that have no mirror")
 	s.aggregator.StartDrain(s.coordinator.HasSuccessor())
 	s.coordinator.DisableCoordination()
-	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && timeutil.Sleep(ctx, drainPollInterval) == nil {
+	s.environment.RequestQuorumRead()
+	for startTime := time.Now(); !s.isDrained(time.Since(startTime)) && timeutil.Sleep(ctx, drainPollInterval) == nil; {
 		s.aggregator.StartDrain(s.coordinator.HasSuccessor())
 		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
 			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")
 			return
 		}
 	}
+}
+
+func (s *server) isDrained(elapsedTime time.Duration) bool {
+	replicator := s.aggregator.GetReplicator()
+	if elapsedTime < handoverTimeout && (s.awaitsSuccessor() || replicator.HoldsOrphans() || replicator.AwaitsHandover()) {
+		return false
+	}
+	return !s.aggregator.HoldsUpdates() || replicator.IsMirrored()
 }
 
 // awaitsSuccessor reports whether this aggregator coordinates a running study that another would take over.

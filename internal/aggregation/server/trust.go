@@ -15,7 +15,7 @@ func (s *server) applyTrust(reply *fedfencev1.HeartbeatResponse) {
 	s.config.ApplyTrust(trust)
 	secrets := s.config.GetSecrets()
 	if isFirst && secrets.Generation > 0 || secrets.Generation > previous.Generation+1 {
-		s.aggregator.SetMissedRotation(trust.GetPosition())
+		s.aggregator.SetMissedRotation(reply.GetTimeMs())
 	}
 	if secrets == previous {
 		return

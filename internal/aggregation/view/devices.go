@@ -17,13 +17,21 @@ type deviceIndex struct {
 	others   map[uint32][]protocol.ID
 }
 
+// reserveMandates leaves less spare capacity than append, which would cost 5 bytes per mandate.
+func (x *deviceIndex) reserveMandates(count int) {
+	if count > cap(x.first) {
+		capacity := count + count/32 + 16
+		x.first, x.patients = append(make([]protocol.ID, 0, capacity), x.first...), append(make([]uint32, 0, capacity), x.patients...)
+	}
+}
+
 func (x *deviceIndex) setDevices(mandate, patient uint32, fingerprints []byte) error {
 	if len(fingerprints) == 0 || len(fingerprints)%fingerprintSize != 0 {
 		return fmt.Errorf("device_fingerprints has %d bytes, expected a positive multiple of %d", len(fingerprints), fingerprintSize)
 	}
-	if missing := int(mandate) + 1 - len(x.first); missing > 0 {
-		x.first = append(x.first, make([]protocol.ID, missing)...)
-		x.patients = append(x.patients, make([]uint32, missing)...)
+	if length := int(mandate) + 1; length > len(x.first) {
+		x.reserveMandates(length)
+		x.first, x.patients = x.first[:length], x.patients[:length]
 	}
 	x.first[mandate], x.patients[mandate] = protocol.ID(fingerprints), patient
 	delete(x.others, mandate)

@@ -1,9 +1,6 @@
 package view
 
 import (
-	"iter"
-	"slices"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -37,24 +34,6 @@ func (v *View) FindPatient(studyID, mandate uint32, device *protocol.ID) (Patien
 	return study.getPatient(mandate), true
 }
 
-// IterateCoverage yields the Index and CoverageEndMs of each patient whose mandate covers the
-// study's next round or has expired. The view is locked for reading during the iteration.
-func (v *View) IterateCoverage(studyID uint32) iter.Seq2[uint32, int64] {
-	return func(yield func(uint32, int64) bool) {
-		v.mu.RLock()
-		defer v.mu.RUnlock()
-		study := v.current.studies[studyID]
-		if study == nil {
-			return
-		}
-		for mandate := range uint32(len(study.devices.patients)) {
-			if patient := study.getPatient(mandate); patient.CoverageEndMs != 0 && !yield(patient.Index, patient.CoverageEndMs) {
-				return
-			}
-		}
-	}
-}
-
 // CoversMoreThan reports whether more than count mandates cover round at ledger time timeMs.
 func (v *View) CoversMoreThan(studyID uint32, round consent.Round, timeMs int64, count uint32) bool {
 	v.mu.RLock()
@@ -79,14 +58,4 @@ func (v *View) CountGrants(studyID uint32) (count int) {
 		count = max(count, len(study.devices.patients))
 	}
 	return count
-}
-
-// ListFirstDevices returns, by mandate index, the first device that each mandate names.
-func (v *View) ListFirstDevices(studyID uint32) []protocol.ID {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	if study := v.current.studies[studyID]; study != nil {
-		return slices.Clone(study.devices.first)
-	}
-	return nil
 }

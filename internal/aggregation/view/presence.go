@@ -21,12 +21,19 @@ const (
 type Peer struct {
 	Name        string
 	PeerAddress string
+	Site        string
+	// ProcessID is random for each start, and 0 in a release without mirrors.
+	ProcessID uint64
+	// IsDraining is set while the aggregator hands its updates over before it stops.
+	IsDraining bool
 	// DeclinesCoordination is set while the aggregator drains or has resigned.
 	DeclinesCoordination bool
 	// DeclinedStudyIDs are the studies that it has recently failed to publish.
 	DeclinedStudyIDs []uint32
 	// SlowPeerNames are the aggregators whose sums it has recently failed to collect.
 	SlowPeerNames []string
+	// distantNames are the aggregators to which its round trip is above the supported one.
+	distantNames []string
 	// unreachableNames are the aggregators that it cannot call.
 	unreachableNames []string
 	// CPULimit and LinkLimit are nil unless the resource has been saturated.
@@ -40,17 +47,23 @@ type Peer struct {
 // IsReady reports whether the ledger leader heard from the aggregator recently.
 func (p Peer) IsReady() bool { return p.silence < readyTimeout }
 
-// RunsEarlierRelease reports whether the aggregator is from before cluster version 3, whose release added encodings.
-func (p Peer) RunsEarlierRelease() bool { return p.encodings == 0 }
+// GetSilence returns for how long a ledger leader has listened without hearing from the aggregator.
+func (p Peer) GetSilence() time.Duration { return p.silence }
+
+// ReportsFaultyLinks is false if IsCutOffFrom and IsExcludedBy never hold because of this aggregator's heartbeat.
+func (p Peer) ReportsFaultyLinks() bool {
+	return len(p.unreachableNames)+len(p.SlowPeerNames)+len(p.distantNames) > 0
+}
 
 // IsCutOffFrom reports whether two ready aggregators cannot call each other in both directions, as a round needs for quota and collection.
 func (p Peer) IsCutOffFrom(other Peer) bool {
 	return p.IsReady() && other.IsReady() && (slices.Contains(p.unreachableNames, other.Name) || slices.Contains(other.unreachableNames, p.Name))
 }
 
-// IsExcludedBy reports whether the aggregator is cut off from coordinator or too slow for it, and so must accept no updates for its studies.
+// IsExcludedBy reports whether the aggregator is cut off from coordinator or too slow or distant for it, and so must accept no updates for its studies.
 func (p Peer) IsExcludedBy(coordinator Peer) bool {
-	return p.IsCutOffFrom(coordinator) || p.IsReady() && coordinator.IsReady() && slices.Contains(coordinator.SlowPeerNames, p.Name)
+	return p.IsCutOffFrom(coordinator) ||
+		p.IsReady() && coordinator.IsReady() && (slices.Contains(coordinator.SlowPeerNames, p.Name) || slices.Contains(coordinator.distantNames, p.Name))
 }
 
 // Presence is the set of nodes as of the latest heartbeat. It is immutable.
@@ -61,18 +74,28 @@ type Presence struct {
 	// aggregator missing from Aggregators is not ready.
 	Complete bool
 	Replicas []*fedfencev1.Member
+	// LeaderSite is the site of the ledger leader.
+	LeaderSite string
+	// ClusterVersion is 0 if the leader knows none above 3.
+	ClusterVersion uint32
 }
 
 // mergeHeartbeat returns the presence after a heartbeat. A new leader starts with an
 // empty table, so aggregators that it has not heard from yet are carried over.
 func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 	tenure := time.Duration(reply.GetLeaderTenureMs()) * time.Millisecond
-	next := Presence{Complete: tenure >= readyTimeout, Replicas: reply.GetMembers()}
+	next := Presence{Complete: tenure >= readyTimeout, Replicas: reply.GetMembers(), ClusterVersion: reply.GetClusterVersion()}
+	for _, member := range reply.GetMembers() {
+		if member.GetName() == reply.GetLeader() {
+			next.LeaderSite = member.GetSite()
+		}
+	}
+	next.Aggregators = slices.Grow(next.Aggregators, len(reply.GetAggregators()))
 	for _, reported := range reply.GetAggregators() {
 		next.Aggregators = append(next.Aggregators, Peer{
-			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
+			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(), ProcessID: reported.GetProcessId(), IsDraining: reported.GetIsDraining(),
 			DeclinesCoordination: reported.GetDeclinesCoordination(), DeclinedStudyIDs: reported.GetDeclinedStudyIds(), unreachableNames: reported.GetUnreachablePeers(),
-			CPULimit: reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(), SlowPeerNames: reported.GetSlowPeers(),
+			CPULimit: reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(), SlowPeerNames: reported.GetSlowPeers(), Site: reported.GetSite(), distantNames: reported.GetDistantPeers(),
 			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond, encodings: protocol.Encodings(reported.GetEncodings()),
 		})
 	}
@@ -87,19 +110,21 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 }
 
 func (p Presence) hasSameReadiness(other Presence) bool {
-	return p.Complete == other.Complete && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
+	return p.Complete == other.Complete && p.LeaderSite == other.LeaderSite && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
 		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination && a.encodings == b.encodings &&
+			slices.Equal(a.distantNames, b.distantNames) &&
 			slices.Equal(a.DeclinedStudyIDs, b.DeclinedStudyIDs) && slices.Equal(a.unreachableNames, b.unreachableNames) && slices.Equal(a.SlowPeerNames, b.SlowPeerNames)
 	})
 }
 
 // FindAggregator returns the aggregator with the given name.
 func (p Presence) FindAggregator(name string) (Peer, bool) {
-	i := slices.IndexFunc(p.Aggregators, func(peer Peer) bool { return peer.Name == name })
-	if i < 0 {
-		return Peer{}, false
+	for i := range p.Aggregators {
+		if p.Aggregators[i].Name == name {
+			return p.Aggregators[i], true
+		}
 	}
-	return p.Aggregators[i], true
+	return Peer{}, false
 }
 
 // AreCutOff is IsExcludedBy by name. It is false for an unknown name.
@@ -112,9 +137,9 @@ func (p Presence) AreCutOff(peerName, coordinatorName string) bool {
 // RestrictToCoordinator returns a presence in which the aggregators that the named one excludes are not ready.
 func (p Presence) RestrictToCoordinator(name string) Presence {
 	coordinator, _ := p.FindAggregator(name)
-	p.Aggregators = slices.Clone(p.Aggregators)
-	for i, peer := range p.Aggregators {
-		if peer.IsExcludedBy(coordinator) {
+	for i := range p.Aggregators {
+		if p.Aggregators[i].IsExcludedBy(coordinator) {
+			p.Aggregators = slices.Clone(p.Aggregators)
 			p.Aggregators[i].silence = readyTimeout
 		}
 	}
@@ -124,15 +149,20 @@ func (p Presence) RestrictToCoordinator(name string) Presence {
 // GetCommonEncodings returns the encodings that all aggregators support. A device may upload to any of them.
 func (p Presence) GetCommonEncodings() protocol.Encodings {
 	encodings := protocol.AllEncodings
-	for _, peer := range p.Aggregators {
-		encodings &= peer.encodings
+	for i := range p.Aggregators {
+		encodings &= p.Aggregators[i].encodings
 	}
 	return encodings
 }
 
-// ListReady returns the ready aggregators, sorted by name.
+// ListReady returns the ready aggregators, sorted by name. The list must not be modified.
 func (p Presence) ListReady() []Peer {
-	return slices.DeleteFunc(slices.Clone(p.Aggregators), func(peer Peer) bool { return !peer.IsReady() })
+	for i := range p.Aggregators {
+		if !p.Aggregators[i].IsReady() {
+			return slices.DeleteFunc(slices.Clone(p.Aggregators), func(peer Peer) bool { return !peer.IsReady() })
+		}
+	}
+	return slices.Clip(p.Aggregators)
 }
 
 // GetPresence returns the nodes as of the latest heartbeat.

@@ -9,6 +9,7 @@ package view
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -43,7 +44,7 @@ type state struct {
 	liveIDs []uint32
 	// closeTimesMs holds the close times of the open rounds in ascending order.
 	closeTimesMs []int64
-	grants       recentGrants
+	grants       grantTable
 	// snapshotGrantCounts include the mandates that the snapshot omitted.
 	snapshotGrantCounts []uint32
 }
@@ -54,6 +55,7 @@ type study struct {
 	nextRound consent.Round
 	mandates  consent.Index
 	devices   deviceIndex
+	turns     turnTable
 }
 
 func newState() *state { return &state{studies: make(map[uint32]*study)} }
@@ -88,6 +90,9 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 	if message.GetSnapshotStart() {
 		v.pending = newState()
 		v.pending.snapshotGrantCounts = message.GetGrantCounts()
+		for _, count := range message.GetGrantCounts() {
+			v.pending.grants.expectedGrantCount += int(count)
+		}
 	}
 	if message.Position != nil && message.GetPosition() < v.current.position {
 		if message.GetSnapshotStart() || v.pending != v.current {
@@ -122,29 +127,59 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 			s.liveIDs = slices.Insert(s.liveIDs, index, info.GetId())
 		}
 	}
-	scopes := make([]protocol.Scope, len(message.GetScopes()))
-	for i, scope := range message.GetScopes() {
-		scopes[i] = consent.ConvertScopeFromProto(scope)
+	for _, update := range message.GetTurnUpdates() {
+		s.getOrAddStudy(update.GetStudyId()).turns.applyUpdate(update)
 	}
-	for _, mandate := range message.GetGranted() {
-		if int(mandate.GetScopeIndex()) >= len(scopes) {
-			return fmt.Errorf("mandate has scope_index %d, but the message has %d scopes", mandate.GetScopeIndex(), len(scopes))
-		}
-		study := s.getOrAddStudy(mandate.GetStudyId())
-		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetIndex()-mandate.GetFirstIndexOffset(), mandate.GetDeviceFingerprints()); err != nil {
+	if err := s.addMandates(message.GetScopes(), slices.Values(message.GetGranted())); err != nil {
+		return err
+	}
+	for _, data := range message.GetMandateBlocks() {
+		block, err := consent.ParseMandateBlock(data)
+		if err != nil {
 			return err
 		}
-		for fingerprint := range slices.Chunk(mandate.GetDeviceFingerprints(), fingerprintSize) {
-			s.grants.addGrant(protocol.ID(fingerprint), mandate.GetGrantPosition())
+		if index := block.GetStudyId() - 1; index < uint32(len(s.snapshotGrantCounts)) {
+			s.getOrAddStudy(block.GetStudyId()).devices.reserveMandates(int(s.snapshotGrantCounts[index]))
 		}
-		study.mandates.GrantMandate(mandate.GetIndex(), consent.Mandate{
-			Scope: scopes[mandate.GetScopeIndex()], GrantPosition: mandate.GetGrantPosition(), ExpiryMs: mandate.GetExpiryMs(),
-		})
+		if err := s.addMandates(block.GetScopes(), consent.IterateMandateBlock(block)); err != nil {
+			return err
+		}
 	}
 	for _, mandate := range message.GetEnded() {
 		study := s.getOrAddStudy(mandate.GetStudyId())
 		study.mandates.EndMandate(mandate.GetIndex())
 		study.devices.removeMandate(mandate.GetIndex())
+	}
+	return nil
+}
+
+func (s *state) addMandates(scopes []*fedfencev1.Scope, mandates iter.Seq[*fedfencev1.ViewMandate]) error {
+	defer s.grants.flushGrants()
+	var target *study
+	var previous struct{ studyID, index, scopeIndex uint32 }
+	for mandate := range mandates {
+		index, scopeIndex := mandate.GetIndex(), mandate.GetScopeIndex()
+		if int(scopeIndex) >= len(scopes) || mandate.GetGrantPosition() == 0 {
+			return fmt.Errorf("mandate has scope_index %d and grant_position %d, expected one of %d scopes and a positive position", scopeIndex, mandate.GetGrantPosition(), len(scopes))
+		}
+		isSameStudy := target != nil && previous.studyID == mandate.GetStudyId()
+		if !isSameStudy {
+			target = s.getOrAddStudy(mandate.GetStudyId())
+		}
+		if err := target.devices.setDevices(index, index-mandate.GetFirstIndexOffset(), mandate.GetDeviceFingerprints()); err != nil {
+			return err
+		}
+		for fingerprint := range slices.Chunk(mandate.GetDeviceFingerprints(), fingerprintSize) {
+			s.grants.queueGrant(protocol.ID(fingerprint), mandate.GetGrantPosition())
+		}
+		if isSameStudy && previous.scopeIndex == scopeIndex {
+			target.mandates.GrantWithScopeOf(previous.index, index, mandate.GetGrantPosition(), mandate.GetExpiryMs())
+		} else {
+			target.mandates.GrantMandate(index, consent.Mandate{
+				Scope: consent.ConvertScopeFromProto(scopes[scopeIndex]), GrantPosition: mandate.GetGrantPosition(), ExpiryMs: mandate.GetExpiryMs(),
+			})
+		}
+		previous.studyID, previous.index, previous.scopeIndex = mandate.GetStudyId(), index, scopeIndex
 	}
 	return nil
 }
@@ -206,6 +241,14 @@ func (v *View) AuthorizesDevice(studyID, mandate uint32, device protocol.ID, rou
 	defer v.mu.RUnlock()
 	study := v.current.studies[studyID]
 	return study != nil && study.devices.containsDevice(mandate, device) && study.mandates.CoversRound(mandate, round, timeMs)
+}
+
+// CoversMandate is FindUncovered for one mandate.
+func (v *View) CoversMandate(studyID, mandate uint32, round consent.Round, timeMs int64) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	study := v.current.studies[studyID]
+	return study != nil && study.mandates.CoversRound(mandate, round, timeMs)
 }
 
 // FindUncovered returns the mandates that do not cover round at ledger time timeMs.

@@ -130,7 +130,7 @@ func FuzzApply(f *testing.F) {
 		message, device := new(fedfencev1.FollowResponse), protocol.ID{0xfe}
 		// Mandate indexes are dense and come from a trusted replica, so the view allocates up to any index.
 		hasLargeIndex := func(mandate *fedfencev1.ViewMandate) bool { return mandate.GetIndex() > 1<<16 }
-		if proto.Unmarshal(data, message) != nil || slices.ContainsFunc(message.GetGranted(), hasLargeIndex) || bytes.Contains(data, device[:]) {
+		if proto.Unmarshal(data, message) != nil || slices.ContainsFunc(message.GetGranted(), hasLargeIndex) || len(message.GetMandateBlocks())+len(message.GetGrantCounts()) > 0 || bytes.Contains(data, device[:]) {
 			return
 		}
 		v := New()

@@ -4,8 +4,9 @@ package admission
 import (
 	"container/list"
 	"context"
-	"runtime"
 	"sync"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 )
 
 // Class is a kind of work. Earlier classes have priority, and each has a minimum share.
@@ -24,8 +25,10 @@ const (
 	classCount
 )
 
-// classWeights are the shares of the classes that have waiters.
-var classWeights = [classCount]int{Revocation: 32, ConsentWrite: 12, Read: 4, Bulk: 1}
+var classWeights = [classCount]int{Revocation: 32, ConsentWrite: 8, Read: 4, Bulk: 1}
+
+// GetWeight returns the share of the class among those that wait, for a core or for the Raft log.
+func (c Class) GetWeight() int { return classWeights[c] }
 
 // BatchSizePerCore is the number of requests made runnable at once, about 3 ms of
 // handshakes. It bounds how long the process's other goroutines wait for a core.
@@ -33,7 +36,7 @@ const BatchSizePerCore = 16
 
 // CPUGate keeps excess requests out of the Go scheduler, whose queue has no priorities
 // and would delay heartbeats by seconds. It admits one batch of requests, and the
-// next only once a core is idle again. See journal/front-end.md.
+// next only once a core is idle again. See journal/decisions/front-end.md.
 type CPUGate struct {
 	// exhausted has capacity 1.
 	exhausted chan struct{}
@@ -52,7 +55,7 @@ func StartCPUGate(ctx context.Context) (*CPUGate, error) {
 	if err != nil {
 		return nil, err
 	}
-	batchSize := BatchSizePerCore * runtime.GOMAXPROCS(0)
+	batchSize := BatchSizePerCore * governor.GetMaxCoreCount()
 	g := &CPUGate{exhausted: make(chan struct{}, 1)}
 	go func() {
 		defer yielder.Close()

@@ -29,7 +29,7 @@ const (
 )
 
 // Pacer adapts the rate of new connections to the queueing delay of a link. The zero
-// value is ready for use. It is not safe for concurrent use. See journal/write-backlog.md.
+// value is ready for use. It is not safe for concurrent use. See journal/decisions/write-backlog.md.
 type Pacer struct {
 	ratePerSecond, tokenCount float64
 	// admittedCount connections were admitted since adjustTime.

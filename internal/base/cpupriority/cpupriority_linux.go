@@ -30,7 +30,7 @@ func LowerPriority() error {
 }
 
 // CoalesceTimers lets the timers of all threads expire up to timerSlackNs late. Otherwise the Go runtime's
-// monitor thread wakes every 20 µs after each idle period. See journal/replica-wakeups.md.
+// monitor thread wakes every 20 µs after each idle period. See journal/decisions/replica-wakeups.md.
 func CoalesceTimers() {
 	_, _, _ = psx.Syscall3(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, timerSlackNs, 0) // A failure costs only CPU time.
 }

@@ -1,7 +1,7 @@
 // Package freeport reserves loopback TCP ports for servers that bind them later,
 // possibly several times and from other processes.
 //
-// Ports come from below the ephemeral ranges of Linux, macOS and gVisor, so that
+// Default ports are below the ephemeral ranges of Linux, macOS and gVisor, so that
 // no outgoing connection takes one while its server is down. A reservation is a UDP
 // socket on the same port number: it excludes other users of this package on the
 // machine, leaves the TCP port free, and ends with the process. Pools can share a
@@ -9,6 +9,7 @@
 package freeport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,14 +22,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// firstPort is above 10080, the highest port to which browsers refuse to connect.
-	firstPort = 10_100
-	portCount = 5_900
-)
+// ErrExhausted means that every port of a range is in use.
+var ErrExhausted = errors.New("no free loopback port")
 
 // Pool is a set of reservations. The zero value is empty. It is safe for concurrent use.
 type Pool struct {
+	// Range holds the ports that ReserveAddress returns. The zero value means DefaultRange.
+	Range Range
+
 	mutex   sync.Mutex
 	sockets []net.PacketConn
 }
@@ -36,9 +37,11 @@ type Pool struct {
 // ReserveAddress returns a loopback host:port that stays reserved until ReleaseAddresses.
 func (p *Pool) ReserveAddress() (string, error) {
 	var lastErr error
+	ports := cmp.Or(p.Range, DefaultRange)
+	portCount := ports.Last - ports.First + 1
 	start := rand.IntN(portCount)
 	for offset := range portCount {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount)
+		address := fmt.Sprintf("127.0.0.1:%d", ports.First+(start+offset)%portCount)
 		if lastErr = p.bindUDP(address, nil); lastErr != nil {
 			continue
 		}
@@ -46,7 +49,7 @@ func (p *Pool) ReserveAddress() (string, error) {
 			return address, nil
 		}
 	}
-	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
+	return "", fmt.Errorf("%w from %d to %d: %w", ErrExhausted, ports.First, ports.Last, lastErr)
 }
 
 // ShareAddress keeps ReserveAddress from returning a given host:port, also after

@@ -1,6 +1,6 @@
 // Package gctarget lowers the garbage collection target of a process whose heap is mostly
 // large tables without pointers. Marking them is cheap, so the default target,
-// twice the live heap, costs gigabytes and saves little time. See journal/replica-memory.md.
+// twice the live heap, costs gigabytes and saves little time. See journal/decisions/replica-memory.md.
 package gctarget
 
 import (

@@ -5,6 +5,8 @@ package machine
 import (
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 )
@@ -35,33 +37,46 @@ func (s CoreSet) Overlaps(other CoreSet) bool {
 
 // UtilizationMeter is not safe for concurrent use.
 type UtilizationMeter struct {
-	Cores                    CoreSet
-	busySeconds, idleSeconds float64
+	Cores                CoreSet
+	busyTicks, idleTicks int64
+	buffer               []byte
 }
 
 // MeasureUtilization returns the fraction of the time since the last call in which the cores were
 // not idle. That includes the kernel's packet processing, and the time that a hypervisor withheld.
 func (m *UtilizationMeter) MeasureUtilization() float64 {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
+	// A line has a name and ten counters. The first is the total of all cores.
+	const maxLineSize = 11 * 21
+	if len(m.Cores.Indexes) == 0 {
 		return 0
+	} else if m.buffer == nil {
+		m.buffer = make([]byte, maxLineSize*(slices.Max(m.Cores.Indexes)+2))
 	}
-	stat, err := fs.Stat()
-	if err != nil {
-		return 0
+	if stat := readStat(m.buffer); len(stat) > 0 {
+		return m.addCounters(string(stat))
 	}
-	return m.addCounters(stat.CPU)
+	return 0
 }
 
-func (m *UtilizationMeter) addCounters(counters map[int64]procfs.CPUStat) float64 {
-	busySeconds, idleSeconds := -m.busySeconds, -m.idleSeconds
-	for _, index := range m.Cores.Indexes {
-		core := counters[int64(index)]
-		busySeconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
-		idleSeconds += core.Idle + core.Iowait
+// addCounters parses the lines of the own cores. procfs needs 1 ms for those of 32 cores, and a busy aggregator calls this four times a second.
+func (m *UtilizationMeter) addCounters(stat string) float64 {
+	const idleColumn, waitColumn, stealColumn = 4, 5, 8
+	busyTicks, idleTicks := -m.busyTicks, -m.idleTicks
+	for line := range strings.Lines(stat) {
+		name, _, _ := strings.Cut(line, " ")
+		if index, err := strconv.ParseUint(strings.TrimPrefix(name, "cpu"), 10, 64); err != nil || !slices.Contains(m.Cores.Indexes, index) {
+			continue
+		}
+		for column, field := range strings.Fields(line) {
+			switch ticks, _ := strconv.ParseInt(field, 10, 64); {
+			case column == idleColumn || column == waitColumn:
+				idleTicks += ticks
+			case column <= stealColumn:
+				busyTicks += ticks
+			}
+		}
 	}
-	m.busySeconds += busySeconds
-	m.idleSeconds += idleSeconds
-	const tickSeconds = 0.01
-	return busySeconds / max(busySeconds+idleSeconds, tickSeconds)
+	m.busyTicks += busyTicks
+	m.idleTicks += idleTicks
+	return float64(busyTicks) / float64(max(busyTicks+idleTicks, 1))
 }

@@ -3,8 +3,8 @@ package machine
 import (
 	"runtime"
 	"testing"
+	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -18,6 +18,18 @@ func TestCoreSetsOverlapOnlyOnOneKernel(t *testing.T) {
 
 func TestUtilizationCountsOnlyTheOwnCoresSinceTheLastCall(t *testing.T) {
 	meter := UtilizationMeter{Cores: CoreSet{Indexes: []uint64{1}}}
-	meter.addCounters(map[int64]procfs.CPUStat{1: {Idle: 100}})
-	require.InDelta(t, 0.75, meter.addCounters(map[int64]procfs.CPUStat{0: {Idle: 4}, 1: {Idle: 100, Iowait: 1, Nice: 1, SoftIRQ: 1, Steal: 1}}), 1e-9)
+	meter.addCounters("cpu  0 0 0 100 0 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0 0 0\n")
+	// The last two columns are parts of the first two.
+	require.InDelta(t, 0.75, meter.addCounters("cpu  0 1 0 104 1 0 1 1 0 1\ncpu0 0 0 0 4 0 0 0 0 0 0\ncpu1 0 1 0 100 1 0 1 1 0 1\nintr 1 9\n"), 1e-9)
+}
+
+func TestBusyProcessIsMeasured(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has /proc/stat")
+	}
+	meter := UtilizationMeter{Cores: ReadCoreSet()}
+	meter.MeasureUtilization()
+	for startTicks, deadline := meter.busyTicks, time.Now().Add(time.Minute); meter.busyTicks == startTicks; meter.MeasureUtilization() {
+		require.True(t, time.Now().Before(deadline))
+	}
 }

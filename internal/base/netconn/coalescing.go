@@ -3,6 +3,7 @@ package netconn
 
 import (
 	"net"
+	"slices"
 
 	"github.com/valyala/bytebufferpool"
 )
@@ -22,6 +23,18 @@ type Coalescing struct {
 	pending    *bytebufferpool.ByteBuffer
 	writeError error
 	stopped    bool
+}
+
+// ReserveOutput returns an empty slice with a capacity of at least size. If the next Write passes it, that needs no copy.
+func (c *Coalescing) ReserveOutput(size int) []byte {
+	if c.stopped {
+		return make([]byte, 0, size)
+	}
+	if c.pending == nil {
+		c.pending = buffers.Get()
+	}
+	c.pending.B = slices.Grow(c.pending.B, size)
+	return c.pending.B[c.pending.Len():]
 }
 
 // Write implements net.Conn. It reports the error of an earlier flush.

@@ -13,9 +13,9 @@ const (
 	shortBacklogPerCore = 128
 	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
 	// The kernel drops further connection requests, which costs this process nothing.
-	// Accepting and closing them took half of its time: see journal/overload.md.
+	// Accepting and closing them took half of its time: see journal/decisions/overload.md.
 	maxBacklogPerCore = 768
-	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
+	// maxBacklogDelay is the wait in the listen queue after which a connection is late, and is closed unless Config.ServesLate.
 	// Its client would otherwise time out after the server has paid for the handshake.
 	maxBacklogDelay = 500 * time.Millisecond
 	// maxSessionCount bounds the connections within a handshake or a request, each of which has a goroutine and buffers.
@@ -31,17 +31,23 @@ func (l *loop) acceptConnections(limit int) (count int) {
 	backlog, freeSlotCount := l.readBacklog(), l.getFreeSlotCount()
 	l.meter.load.AcceptQueueLength = max(l.meter.load.AcceptQueueLength, backlog)
 	l.missingSlotCount = max(l.missingSlotCount, backlog-freeSlotCount)
-	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
+	mayBeLate := backlog > shortBacklogPerCore*l.coreCount
 	for limit = min(limit, freeSlotCount); backlog > 0 && count < limit; backlog-- {
 		descriptor, errno := l.acceptDescriptor()
-		switch {
-		case errno != 0:
+		if errno != 0 {
 			// The listener is level-triggered, so the next poll tries again.
 			return count
-		case mayBeAbandoned && isAbandoned(descriptor):
+		}
+		var state netconn.TCPState
+		if mayBeLate {
+			state = netconn.ReadTCPState(descriptor)
+		}
+		if isLate := state.InputIdleTime > maxBacklogDelay; state.IsClosed || isLate && !l.servesLateConnection(descriptor) {
 			closeDescriptor(descriptor)
-		default:
-			l.addConnection(descriptor, false)
+		} else {
+			c := l.newConnection(descriptor)
+			c.isLate = isLate
+			l.startConnection(c)
 			count++
 		}
 	}
@@ -56,20 +62,23 @@ func (l *loop) acceptDescriptor() (int, unix.Errno) {
 	return int(descriptor), errno
 }
 
-// isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.
-func isAbandoned(descriptor int) bool {
-	state := netconn.ReadTCPState(descriptor)
-	return state.IsClosed || state.InputIdleTime > maxBacklogDelay
+func (l *loop) servesLateConnection(descriptor int) bool {
+	return l.config.ServesLate != nil && l.config.ServesLate(peekBytes(descriptor, l.pending.firstBytes[:]))
 }
 
 func (l *loop) addConnection(descriptor int, isClaimant bool) {
-	if missing := descriptor + 1 - len(l.connections); missing > 0 {
+	c := l.newConnection(descriptor)
+	c.isClaimant = isClaimant
+	l.startConnection(c)
+}
+
+func (l *loop) startConnection(c *connection) {
+	if missing := c.descriptor + 1 - len(l.connections); missing > 0 {
 		l.connections = append(l.connections, make([]*connection, missing)...)
 	}
-	l.connections[descriptor] = l.newConnection(descriptor)
-	l.connections[descriptor].isClaimant = isClaimant
+	l.connections[c.descriptor] = c
 	l.meter.load.AcceptedCount++
-	l.notifyConnection(l.connections[descriptor])
+	l.notifyConnection(c)
 }
 
 func (l *loop) newConnection(descriptor int) *connection {

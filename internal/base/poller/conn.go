@@ -36,6 +36,8 @@ type Config struct {
 	HasUrgentWork func() bool
 	// FinishBatch, if not nil, is called after the sessions of all waiting input have started, on Linux.
 	FinishBatch func()
+	// ServesLate, if not nil, reports whether to serve a connection that begins with firstBytes although it has waited too long in the listen queue.
+	ServesLate func(firstBytes []byte) bool
 	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
 	ReportLoad func(Load)
 	// Interactive, if not nil, replaces the poll interval and the listen queue, on Linux.
@@ -53,6 +55,12 @@ type Interactive struct {
 	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions share. While it
 	// is high, connections without priority stay pending and start at a reduced rate. It must not block.
 	GetQueueDelay func() time.Duration
+	// IsLagging, if not nil, reports whether the server would answer a new request late. Connections without
+	// priority then stay pending for 250 ms, in which their clients can try another server. It must not block.
+	IsLagging func() bool
+	// HasBacklog, if not nil, reports whether accepted requests queue for work that further handshakes would
+	// slow down. Connections without priority then start at only 200 a second. It must not block.
+	HasBacklog func() bool
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.
@@ -108,6 +116,9 @@ func (c *Conn) PeekInput() ([]byte, error) {
 
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
+	if len(c.input) == 0 && len(p) >= bufferSize/2 {
+		return c.receiveInput(func() []byte { return p })
+	}
 	if _, err := c.PeekInput(); err != nil {
 		return 0, err
 	}
@@ -119,20 +130,31 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) fillInput() error {
+	count, err := c.receiveInput(func() []byte {
+		c.inputBuffer = buffers.Get().(*[bufferSize]byte)
+		return c.inputBuffer[:]
+	})
+	if count > 0 {
+		c.input = c.inputBuffer[:count]
+	}
+	return err
+}
+
+// receiveInput reads at least one byte. It calls getBuffer only after a wait, so that a waiting connection borrows none.
+func (c *Conn) receiveInput(getBuffer func() []byte) (int, error) {
 	if err := c.Flush(); err != nil {
-		return err
+		return 0, err
 	}
 	for {
 		if err := c.awaitInput(c.idle); err != nil {
-			return err
+			return 0, err
 		}
-		c.inputBuffer = buffers.Get().(*[bufferSize]byte)
-		count, err := c.receiveBytes(c.inputBuffer[:])
-		if c.input = c.inputBuffer[:count]; count > 0 {
-			return nil
+		count, err := c.receiveBytes(getBuffer())
+		if count > 0 {
+			return count, nil
 		}
 		if c.releaseInput(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 }

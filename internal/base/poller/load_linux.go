@@ -4,18 +4,18 @@ import "time"
 
 const (
 	// pollInterval is the time between two collections of events. It is below the round
-	// trip of a phone and a delayed acknowledgement, and collects about 150 events at the design load.
-	pollInterval = 20 * time.Millisecond
-	// lightPollInterval replaces it after fewer than minBatchedEventCount events, when waiting would gain little.
-	lightPollInterval    = 10 * time.Millisecond
-	minBatchedEventCount = 8
-	// saturationPeriod is the busy period that follows a pollInterval at a utilization of 83%.
+	// trip of a phone and a delayed acknowledgement, and collects about 130 requests at the design load.
+	pollInterval = 30 * time.Millisecond
+	// After fewer than fullBatchEventCount events waiting would gain less, so the interval shrinks in proportion, down to lightPollInterval.
+	lightPollInterval   = 10 * time.Millisecond
+	fullBatchEventCount = 24
+	// saturationPeriod is the busy period that follows a pollInterval at a utilization of 77%.
 	saturationPeriod = 100 * time.Millisecond
 	// saturatedPollInterval replaces pollInterval for saturationHoldTime after such a
 	// period. Sleeping longer would leave the cores idle between two overloads.
 	saturatedPollInterval = time.Millisecond
 	saturationHoldTime    = time.Second
-	// overloadPeriod is the busy period that counts as overload: see journal/overload.md.
+	// overloadPeriod is the busy period that counts as overload: see journal/decisions/overload.md.
 	overloadPeriod = 250 * time.Millisecond
 )
 
@@ -26,7 +26,7 @@ type loadTracker struct {
 	busyPeriod   time.Duration
 	isOverloaded bool
 
-	// eventCount is the number of events since the last sleep.
+	// eventCount is the number of events and new connections since the last sleep.
 	eventCount                int
 	wasBehind                 bool
 	busySince, saturatedUntil time.Duration
@@ -45,11 +45,8 @@ func (t *loadTracker) recordPoll(now time.Duration, isBehind, hasAllCores bool) 
 }
 
 func (t *loadTracker) getPollInterval(now time.Duration) time.Duration {
-	switch {
-	case now < t.saturatedUntil:
+	if now < t.saturatedUntil {
 		return saturatedPollInterval
-	case t.eventCount < minBatchedEventCount:
-		return lightPollInterval
 	}
-	return pollInterval
+	return max(lightPollInterval, pollInterval*time.Duration(min(t.eventCount, fullBatchEventCount))/fullBatchEventCount)
 }

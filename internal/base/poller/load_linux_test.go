@@ -8,7 +8,7 @@ import (
 )
 
 func TestLongBusyPeriodShortensThePollIntervalBeforeItCountsAsOverload(t *testing.T) {
-	load := loadTracker{eventCount: minBatchedEventCount}
+	load := loadTracker{eventCount: fullBatchEventCount}
 	// The idle time before a busy period is not part of it.
 	const start = time.Minute
 	load.recordPoll(start, true, true)
@@ -27,12 +27,14 @@ func TestLongBusyPeriodShortensThePollIntervalBeforeItCountsAsOverload(t *testin
 	require.False(t, load.isOverloaded)
 	require.Equal(t, saturatedPollInterval, load.getPollInterval(now+1))
 	require.Equal(t, pollInterval, load.getPollInterval(now+saturationHoldTime))
-	load.eventCount--
+	load.eventCount /= 2
+	require.Equal(t, pollInterval/2, load.getPollInterval(now+saturationHoldTime))
+	load.eventCount = 1
 	require.Equal(t, lightPollInterval, load.getPollInterval(now+saturationHoldTime))
 }
 
 func TestBusyPeriodIsNoOverloadWhileTheGovernorCanAddCores(t *testing.T) {
-	load := loadTracker{eventCount: minBatchedEventCount}
+	load := loadTracker{eventCount: fullBatchEventCount}
 	load.recordPoll(0, true, false)
 	load.recordPoll(2*overloadPeriod, true, false)
 	require.Equal(t, 2*overloadPeriod, load.busyPeriod)

@@ -1,6 +1,10 @@
 package poller
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // HasUnsentOutput reports whether the kernel has not sent all output. Any goroutine may call it.
 // Unacknowledged output would not show a slow link: a client that has read everything may reset before it acknowledges.
@@ -28,6 +32,8 @@ func (s *socket) hasUnsentOutputLocked() bool {
 	if s.isClosed.Load() {
 		return false
 	}
-	byteCount, err := unix.IoctlGetUint32(s.descriptor, unix.SIOCOUTQNSD)
-	return err == nil && byteCount > 0
+	// The call is raw: see transferBytes.
+	var byteCount uint32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&byteCount)))
+	return errno == 0 && byteCount > 0
 }

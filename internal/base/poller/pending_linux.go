@@ -2,6 +2,7 @@ package poller
 
 import (
 	"errors"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -20,6 +21,10 @@ const (
 	// maxAcceptsPerSession replaces it unless ordinary connections fill the pending queue. It keeps
 	// the listen queue short, where a flood of false claims would delay every other client.
 	maxAcceptsPerSession = 32
+	// maxLagDelay is the time for which a lagging server leaves a connection pending.
+	maxLagDelay = 250 * time.Millisecond
+	// backlogAdmissionInterval gives new connections a minimum share beside a backlog.
+	backlogAdmissionInterval = 5 * time.Millisecond
 	// pendingPollInterval is the longest delay between a slot's release and its next use.
 	pendingPollInterval = 5 * time.Millisecond
 	// Claimants may exceed Config.MaxConnectionCount by one in reserveDivisor.
@@ -39,8 +44,12 @@ type pendingQueue struct {
 	hasBacklog bool
 	// dropsRequests is the state of netconn.DropOrdinaryRequests.
 	dropsRequests bool
-	pacer         admission.Pacer
-	firstBytes    [4 << 10]byte
+	// isLagging is the latest result of Interactive.IsLagging.
+	isLagging bool
+	// backlogAdmissionTime is when the last ordinary connection could start during Interactive.HasBacklog.
+	backlogAdmissionTime time.Time
+	pacer                admission.Pacer
+	firstBytes           [4 << 10]byte
 }
 
 type pendingConnection struct {
@@ -81,11 +90,19 @@ func (l *loop) admitConnections(limit int) int {
 		queueDelay = getDelay()
 	}
 	q.pacer.RefillTokens(time.Now(), queueDelay)
-	count := l.acceptPendingConnections(limit)
+	q.isLagging = l.config.Interactive.IsLagging != nil && l.config.Interactive.IsLagging()
+	ordinaryLimit := q.pacer.GetTokenCount()
+	if hasBacklog := l.config.Interactive.HasBacklog; hasBacklog != nil && hasBacklog() {
+		if ordinaryLimit = min(ordinaryLimit, 1, int(time.Since(q.backlogAdmissionTime)/backlogAdmissionInterval)); ordinaryLimit > 0 {
+			q.backlogAdmissionTime = time.Now()
+		}
+	}
+	count := l.acceptPendingConnections(limit, ordinaryLimit)
 	q.pacer.TakeTokens(count)
 	l.limitBacklog()
+	ordinaryLimit -= count
 	count += l.admitClaimants((limit - count + 1) / 2)
-	ordinaryCount := l.admitNewest(min(limit-count, q.pacer.GetTokenCount()))
+	ordinaryCount := l.admitNewest(min(limit-count, ordinaryLimit))
 	q.pacer.TakeTokens(ordinaryCount)
 	count += ordinaryCount
 	count += l.admitClaimants(limit - count)
@@ -96,7 +113,7 @@ func (l *loop) admitConnections(limit int) int {
 }
 
 // acceptPendingConnections returns the number of sessions that it started because no connection was pending.
-func (l *loop) acceptPendingConnections(limit int) (count int) {
+func (l *loop) acceptPendingConnections(limit, ordinaryLimit int) (count int) {
 	q, now := &l.pending, time.Now()
 	for acceptCount := 0; acceptCount < maxAcceptsPerSession*limit && q.hasBacklog; acceptCount++ {
 		switch {
@@ -117,7 +134,7 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 		case errno != 0:
 			q.hasBacklog = errno != unix.EAGAIN
 			return count
-		case q.isEmpty() && count < min(limit, q.pacer.GetTokenCount()) && l.getFreeSlotCount() > 0:
+		case q.isEmpty() && !q.isLagging && count < min(limit, ordinaryLimit) && l.getFreeSlotCount() > 0:
 			l.addConnection(descriptor, false)
 			count++
 		case l.config.Interactive.ClaimsPriority(peekBytes(descriptor, q.firstBytes[:])):
@@ -154,9 +171,15 @@ func peekBytes(descriptor int, buffer []byte) []byte {
 // admitNewest starts at most limit ordinary sessions. The newest client is the least likely to have tried another server too.
 func (l *loop) admitNewest(limit int) (count int) {
 	q := &l.pending
-	for limit = min(limit, l.getFreeSlotCount()); count < limit && len(q.ordinary) > 0; q.ordinary = q.ordinary[:len(q.ordinary)-1] {
-		count += l.admitIfOpen(q.ordinary[len(q.ordinary)-1].descriptor, false)
+	endIndex := len(q.ordinary)
+	if q.isLagging {
+		endIndex, _ = slices.BinarySearchFunc(q.ordinary, time.Now().Add(-maxLagDelay), func(c pendingConnection, t time.Time) int { return c.acceptTime.Compare(t) })
 	}
+	index := endIndex
+	for limit = min(limit, l.getFreeSlotCount()); count < limit && index > 0; index-- {
+		count += l.admitIfOpen(q.ordinary[index-1].descriptor, false)
+	}
+	q.ordinary = slices.Delete(q.ordinary, index, endIndex)
 	return count
 }
 

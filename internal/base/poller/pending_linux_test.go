@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -111,4 +112,51 @@ func TestCongestedLinkKeepsAFullPendingQueueAndFreesAbandonedConnections(t *test
 		return l.admitConnections(10) == 0 && !l.pending.dropsRequests
 	}, time.Minute, time.Millisecond)
 	require.Len(t, l.pending.ordinary, 1)
+}
+
+func TestLaggingServerDefersOrdinaryConnections(t *testing.T) {
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() {
+		_ = ServeListener(t.Context(), listener, Config{
+			MaxConnectionCount: 10, StallTimeout: time.Hour,
+			Interactive: &Interactive{MaxPendingCount: 10, ClaimsPriority: func([]byte) bool { return false }, IsLagging: func() bool { return true }},
+			NewSession: func(conn *Conn) Session {
+				return func() error {
+					_, err := conn.Write([]byte{1})
+					return errors.Join(err, conn.Flush(), io.EOF)
+				}
+			},
+		})
+	}()
+	startTime := time.Now()
+	require.NoError(t, readByte(dialAndSendByte(t, listener.Addr().String()), time.Minute))
+	require.GreaterOrEqual(t, time.Since(startTime), maxLagDelay)
+}
+
+func TestServerWithABacklogStartsConnectionsAtItsMinimumRate(t *testing.T) {
+	const connectionCount = 40
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	var clients []net.Conn
+	for range connectionCount {
+		clients = append(clients, dialAndSendByte(t, listener.Addr().String()))
+	}
+	startTime := time.Now()
+	go func() {
+		_ = ServeListener(t.Context(), listener, Config{
+			MaxConnectionCount: connectionCount, StallTimeout: time.Hour,
+			Interactive: &Interactive{MaxPendingCount: connectionCount, ClaimsPriority: func([]byte) bool { return false }, HasBacklog: func() bool { return true }},
+			NewSession: func(conn *Conn) Session {
+				return func() error {
+					_, err := conn.Write([]byte{1})
+					return errors.Join(err, conn.Flush(), io.EOF)
+				}
+			},
+		})
+	}()
+	for _, client := range clients {
+		require.NoError(t, readByte(client, time.Minute))
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), (connectionCount-1)*backlogAdmissionInterval)
 }

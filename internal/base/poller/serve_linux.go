@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -20,8 +21,10 @@ const (
 	sweepInterval = 250 * time.Millisecond
 	// timeoutChecksPerStall sets the precision of timeouts to a fraction of Config.StallTimeout.
 	timeoutChecksPerStall = 16
-	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/publication.md.
+	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/decisions/publication.md.
 	urgentBatchSizePerCore = 2
+	// maxReducedDelay is the busy period after which the loop asks the governor for cores. It follows a pollInterval at a utilization of 71%.
+	maxReducedDelay = 75 * time.Millisecond
 	// minAdmissionCountPerCore is the share of pending connections in a batch that started ones would fill.
 	minAdmissionCountPerCore = admission.BatchSizePerCore / 4
 )
@@ -39,7 +42,6 @@ type loop struct {
 	pending     pendingQueue
 	workers     workerPool
 	yielder     *admission.Yielder
-	governor    *governor
 	meter       meter
 	// reportedAt and sweptAt are offsets from startedAt.
 	reportedAt, sweptAt time.Duration
@@ -55,7 +57,7 @@ type loop struct {
 // ServeListener serves a listener of netconn.ListenTCP until ctx ends, then closes it and every connection,
 // and waits for the running sessions.
 func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
-	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now()}
+	l := &loop{config: config, coreCount: governor.GetMaxCoreCount(), startedAt: time.Now()}
 	var err error
 	if l.listener, err = detachListener(listener); err != nil {
 		return fmt.Errorf("take over listener: %w", err)
@@ -79,11 +81,10 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		l.sweepConnections()
 		l.workers.stopWorkers()
 	}()
-	l.governor = newGovernor(l.coreCount)
 	if config.AdjustsCoreCount {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go l.governor.runControlLoop(ctx)
+		go governor.RunUntilDone(ctx, governor.Throughput)
 	}
 	return l.runEventLoop(ctx)
 }
@@ -111,37 +112,55 @@ func (l *loop) registerListener() error {
 }
 
 // runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
-// would delay heartbeats and collections by seconds: see journal/overload.md.
+// would delay heartbeats and collections by seconds: see journal/decisions/overload.md.
 func (l *loop) runEventLoop(ctx context.Context) error {
 	buffer := make([]unix.EpollEvent, admission.BatchSizePerCore*l.coreCount)
+	sleeper, err := openSleeper()
+	if err != nil {
+		return err
+	}
+	defer sleeper.closeSleeper()
 	var load loadTracker
+	sweepTime := getNextSweepTime()
 	for ctx.Err() == nil {
 		events := buffer
 		if l.config.HasUrgentWork != nil && l.config.HasUrgentWork() {
 			events = buffer[:min(urgentBatchSizePerCore*runtime.GOMAXPROCS(0), len(buffer))]
 		}
-		count, err := l.pollEvents(events, l.pending.getPollTimeout(load.wasBehind))
+		count, err := l.pollEvents(events, min(l.pending.getPollTimeout(load.wasBehind), max(0, time.Until(sweepTime))))
 		if err != nil {
 			return err
 		}
+		acceptedCount := l.meter.load.AcceptedCount
 		isBehind, age := l.dispatchEvents(events[:count], len(events)), time.Since(l.startedAt)
-		load.recordPoll(age, isBehind, !l.governor.isReduced.Load())
-		l.governor.reportDelay(load.busyPeriod)
+		load.eventCount += count + l.meter.load.AcceptedCount - acceptedCount
+		load.recordPoll(age, isBehind, !governor.IsReduced())
+		if load.busyPeriod > maxReducedDelay || isBehind && l.config.Interactive != nil {
+			governor.RequestCores()
+		}
 		l.overloaded.Store(load.isOverloaded)
 		l.meter.load.InputDelay = max(l.meter.load.InputDelay, load.busyPeriod)
-		if age-l.reportedAt >= sweepInterval {
+		if !time.Now().Before(sweepTime) {
+			sweepTime = getNextSweepTime()
 			l.finishInterval(age)
 		}
-		if load.eventCount += count; isBehind {
+		if isBehind {
 			if err := l.yielder.WaitForIdleCore(); err != nil {
 				return err
 			}
 		} else if count > 0 && l.config.Interactive == nil {
-			time.Sleep(load.getPollInterval(age))
+			if err := sleeper.sleepFor(load.getPollInterval(age)); err != nil {
+				return err
+			}
 			load.eventCount = 0
 		}
 	}
 	return nil
+}
+
+// getNextSweepTime shares a wakeup with the process's other periodic tasks. It skips one that would end a very short interval.
+func getNextSweepTime() time.Time {
+	return timeutil.GetNextMultiple(time.Now().Add(sweepInterval/2), sweepInterval)
 }
 
 // dispatchEvents wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.

@@ -17,15 +17,21 @@ import (
 
 func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	address, _, _ := startEchoServer(t, Config{MaxConnectionCount: 1}, time.Minute)
+	address, _, _ := startEchoServer(t, Config{MaxConnectionCount: 1, ServesLate: func(firstBytes []byte) bool { return string(firstBytes) == "late" }}, time.Minute)
 	first := dialAndSendByte(t, address)
 	require.NoError(t, readByte(first, time.Minute))
+	served, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	_, err = served.Write([]byte("late"))
+	require.NoError(t, err)
 	queued := make([]net.Conn, 2*shortBacklogPerCore)
 	for i := range queued {
 		queued[i] = dialAndSendByte(t, address)
 	}
 	time.Sleep(maxBacklogDelay * 3 / 2)
 	require.NoError(t, first.Close())
+	require.NoError(t, readByte(served, time.Minute))
+	require.NoError(t, served.Close())
 	for _, conn := range queued {
 		err := readByte(conn, time.Minute)
 		require.Error(t, err)

@@ -66,6 +66,9 @@ func (s *socket) GetOpenCount() int { return int(s.openCount.Load()) }
 // IsOverloaded reports whether input waits for CPU time. It is not measured here.
 func (*socket) IsOverloaded() bool { return false }
 
+// IsLate reports false, as IsOverloaded.
+func (*socket) IsLate() bool { return false }
+
 // HasClientLeft reports whether the client is known to have closed the connection. It is not known here.
 func (*socket) HasClientLeft() bool { return false }
 

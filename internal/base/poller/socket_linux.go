@@ -35,8 +35,8 @@ type socket struct {
 	// hungUp is set once the peer has closed. No event follows that one.
 	hungUp atomic.Bool
 	// isClaimant is set if the connection passed other pending ones, and isMoved once a stream owns the descriptor.
-	isClaimant, isMoved bool
-	rank                atomic.Int32
+	isClaimant, isMoved, isLate bool
+	rank                        atomic.Int32
 
 	mu sync.Mutex
 	// wake holds an event that the running worker has not seen. It is nil while no worker runs.
@@ -54,6 +54,9 @@ func (s *socket) GetOpenCount() int { return int(s.loop.openCount.Load()) }
 
 // IsOverloaded reports whether input has been waiting for CPU time for a while.
 func (s *socket) IsOverloaded() bool { return s.loop.overloaded.Load() }
+
+// IsLate reports whether only Config.ServesLate has kept the connection open.
+func (s *socket) IsLate() bool { return s.isLate }
 
 // HasClientLeft reports whether the client is known to have closed the connection.
 func (s *socket) HasClientLeft() bool { return s.hungUp.Load() }

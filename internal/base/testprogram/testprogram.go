@@ -1,4 +1,4 @@
-// Package testprogram finds the external programs that some tests run, and sets the priority of a test program.
+// Package testprogram finds the external programs that some tests run, selects tests by their duration, and sets the priority of a test program.
 package testprogram
 
 import (

@@ -106,6 +106,8 @@ func (m *mergedLog) printText(writer io.Writer) {
 			subject = "patient " + r.PatientID.String()
 		case r.StudyID != 0:
 			subject = fmt.Sprintf("study %d, version %d", r.StudyID, r.Version)
+		case r.FirstPosition != 0 && r.LastPosition == 0:
+			subject = fmt.Sprintf("positions from %d", r.FirstPosition)
 		case r.FirstPosition != 0:
 			subject = fmt.Sprintf("positions %d to %d", r.FirstPosition, r.LastPosition)
 		}

@@ -73,6 +73,9 @@ func (m *mergedLog) readLog(ctx context.Context, name string, role pki.Role, fil
 	request.Role = string(role)
 	for {
 		page, err := m.exchange.ListAccesses(ctx, name, request, client.MaxAttempts(pageAttemptCount))
+		if role == pki.RoleWitness && client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_INVALID_ARGUMENT) {
+			return nil // A replica of an earlier release serves no witness.
+		}
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,10 @@ func fetchCheckpoint(ctx context.Context, cmd *cobra.Command, exchange *client.C
 	if err != nil {
 		return "", checkpoint, err
 	}
+	// The call may have reached a successor cluster.
+	if verifier, err = audit.NewVerifier(exchange.Cluster()); err != nil {
+		return "", checkpoint, err
+	}
 	if checkpoint, err = verifier.OpenCheckpoint([]byte(response.GetCheckpoint())); err != nil {
 		return "", checkpoint, err
 	}

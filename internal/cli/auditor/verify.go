@@ -70,6 +70,7 @@ model was computed from its manifest's updates.`,
 	}
 	cmd.Flags().StringArrayVar(&earlierPaths, display.SinceFlag, nil, "earlier checkpoint, receipt or export `file` that the export must be consistent with (repeatable)")
 	cmd.Flags().StringVar(&statePath, "state", "", "private `file` in which the replay is saved, so that the next one verifies only new records")
+	cmd.Flags().String(display.WitnessFlag, "", "witness.json `file` from the witness itself, against which a receipt's cosignatures are checked (default: the witness in cluster.json)")
 	command.AddJSONFlag(cmd)
 	return cmd
 }

@@ -34,6 +34,8 @@ To run on many machines, use the steps setup, shard, record, collect and check.`
 	set.IntVar(&options.GatewayCount, "gateways", 0, "`count` of gateways, which take the patients' calls; their CPU time counts")
 	set.DurationVar(&options.LinkDelay, "link-delay", 0, "one-way delay on every link between servers")
 	set.BoolVar(&options.Floor, "floor", false, "send the device traffic to minimal servers without consent")
+	set.StringVar(&options.ArchivePath, "archive", "", "`LOCATION` of a log archive, as for init (default: none)")
+	cmd.MarkFlagsMutuallyExclusive("floor", "archive")
 	set.IntVar(&options.ShardCount, "shard-count", 0, "number of generator processes (default: as the open file limit requires)")
 	set.StringArrayVar(&options.LedgerArguments, "ledger-flag", nil, "pass `--name=value` to each ledger (repeatable)")
 	set.StringArrayVar(&options.AggregatorArguments, "aggregator-flag", nil, "pass `--name=value` to each aggregator (repeatable)")

@@ -3,6 +3,7 @@ package command
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -39,6 +41,7 @@ func GetClusterDirectory(cmd *cobra.Command) string {
 	return cmp.Or(GetFlag(cmd, ClusterFlag), GetDefaultClusterDirectory())
 }
 
+// LoadCluster returns the cluster file, with any later statement that a command of this user has received.
 func LoadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
 	path := provision.GetClusterPath(GetClusterDirectory(cmd))
 	description, err := protocol.LoadCluster(path)
@@ -48,7 +51,10 @@ func LoadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
 	if errors.Is(err, syscall.ENOTDIR) {
 		return nil, fmt.Errorf("--cluster is %s, expected the directory that contains cluster.json", GetClusterDirectory(cmd))
 	}
-	return description, err
+	if err != nil {
+		return nil, err
+	}
+	return client.ApplyStoredStatement(description, ""), nil
 }
 
 // AddCredentialFlag defines --credential on cmd and its subcommands.
@@ -75,6 +81,14 @@ func LoadCredentialFile(cmd *cobra.Command, path string) (tls.Certificate, error
 	credential, _, err := pki.LoadCredential(path)
 	if err != nil {
 		return tls.Certificate{}, err
+	}
+	if pki.VerifyCredential(credential, description) != nil {
+		// A server's statement may introduce the issuer.
+		_ = RunWithClient(cmd, NoRole, func(ctx context.Context, exchange *client.Client) error {
+			err := exchange.RefreshCluster(ctx)
+			description = exchange.Cluster()
+			return err
+		})
 	}
 	return credential, pki.VerifyCredential(credential, description)
 }

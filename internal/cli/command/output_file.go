@@ -56,7 +56,13 @@ func CheckOutputFile(path string) (exists bool, err error) {
 
 // CheckOutputPaths finds a mistyped path before a long run instead of after it.
 func CheckOutputPaths(paths ...string) error {
+	isNamed := map[string]bool{}
 	for _, path := range paths {
+		absolutePath, _ := filepath.Abs(path) // Without a working directory, the checks below fail too.
+		if path != "" && isNamed[absolutePath] {
+			return fmt.Errorf("output file %s is named for two outputs", path)
+		}
+		isNamed[absolutePath] = true
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
 			return fmt.Errorf("output file %s is a directory", path)
 		}

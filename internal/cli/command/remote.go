@@ -111,9 +111,9 @@ func ExplainUnavailability(err error) error {
 		return err
 	}
 	if _, isForeign := errors.AsType[x509.UnknownAuthorityError](err); isForeign {
-		return fmt.Errorf("%w\nThese servers belong to another cluster. After a restore from a backup, get the new cluster.json from the operator", err)
+		return fmt.Errorf("%w\nThese servers belong to another cluster, which the root key has not signed. After a restore without that key, get the new cluster.json from the operator", err)
 	}
-	if slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) == connect.CodeDataLoss }) {
+	if client.IsDataLoss(err) {
 		return fmt.Errorf("%w\nNo replica has an intact copy of this history. The operator can put it back with 'fedfence backup repair'", err)
 	}
 	if slices.ContainsFunc(unavailable.ServerErrors, reportsOtherCause) {

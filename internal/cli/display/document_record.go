@@ -36,6 +36,9 @@ type provenRecord struct {
 	Ended        []MandateReference  `json:"ended"`
 	LastVersions []LastVersionRecord `json:"last_versions"`
 	Published    *ProvenVersion      `json:"published"`
+	DeviceKey    string              `json:"device_key,omitempty"`
+	// Cosigning is nil in an exchange without a witness.
+	Cosigning *protocol.Cosigning `json:"cosigning"`
 }
 
 type provenGrant struct {
@@ -76,7 +79,7 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 	message := signed.ProtoReflect()
 	proven := &provenRecord{
 		Kind:     string(message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")).Name()),
-		Position: record.GetPosition(), TimeMs: record.GetTimeMs(), StudyName: command.UserText(receipt.StudyName),
+		Position: record.GetPosition(), TimeMs: record.GetTimeMs(), StudyName: command.UserText(receipt.StudyName), Cosigning: receipt.Cosigning,
 		Ended: command.ConvertValues(record.GetEnded(), NewMandateReference),
 		LastVersions: command.ConvertValues(receipt.LastVersions, func(last *fedfencev1.LastVersion) LastVersionRecord {
 			return LastVersionRecord{last.GetStudyId(), command.UserText(last.GetStudyName()), last.GetVersion()}
@@ -87,6 +90,12 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 	}
 	if receipt.Patient != (protocol.PatientID{}) {
 		proven.PatientID = receipt.Patient.String()
+	}
+	switch payload := receipt.Payload.(type) {
+	case *protocol.DeviceLink:
+		proven.DeviceKey = protocol.FormatDeviceKey(payload.Key)
+	case *protocol.DeviceRemoval:
+		proven.DeviceKey = protocol.FormatDeviceKey(payload.Key)
 	}
 	if grant, ok := receipt.Payload.(*protocol.Grant); ok {
 		proven.Granted = &provenGrant{NewMandateReference(record.GetGranted()), grant.Scope, grant.ExpiryMs, nil}
@@ -125,7 +134,15 @@ func PrintDocument(cmd *cobra.Command, record DocumentRecord) error {
 }
 
 func (p *provenRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Proves:\t%s at position %d, %s\nStudy:\t%s\n", p.Kind, p.Position, command.FormatTime(p.TimeMs), cmp.Or(p.StudyName, "(all)"))
+	fmt.Fprintf(writer, "Proves:\t%s at position %d, %s\n", p.Kind, p.Position, command.FormatTime(p.TimeMs))
+	if p.Cosigning != nil {
+		printCosigning(writer, p.Cosigning)
+	}
+	if p.DeviceKey != "" {
+		fmt.Fprintf(writer, "Device:\t%s\n", p.DeviceKey)
+	} else {
+		fmt.Fprintf(writer, "Study:\t%s\n", cmp.Or(p.StudyName, "(all)"))
+	}
 	if p.PatientID != "" {
 		fmt.Fprintf(writer, "Patient:\t%s\nMandates ended:\t%d\n", p.PatientID, len(p.Ended))
 	}
@@ -141,7 +158,7 @@ func (p *provenRecord) printText(writer io.Writer) {
 		if version.ManifestCommitment != "" {
 			fmt.Fprintf(writer, "Manifest commitment:\t%s\n", version.ManifestCommitment)
 		}
-	case p.Kind != "key_authorization":
+	case p.Kind != "key_authorization" && p.Kind != "device_link":
 		command.PrintSection(writer, "Last version that includes the patient", "STUDY\tVERSION", p.LastVersions, func(last LastVersionRecord) string {
 			if last.Version == 0 {
 				return fmt.Sprintf("%s\tnone", last.StudyName)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/witness"
 )
 
 const SinceFlag = "since"
@@ -16,6 +17,11 @@ func LoadVerifier(cmd *cobra.Command) (*audit.Verifier, error) {
 	description, err := command.LoadCluster(cmd)
 	if err != nil {
 		return nil, err
+	}
+	if path := command.GetFlag(cmd, WitnessFlag); path != "" {
+		if description.Witness, err = witness.LoadDescription(path); err != nil {
+			return nil, err
+		}
 	}
 	return audit.NewVerifier(description)
 }

@@ -16,6 +16,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -37,19 +38,54 @@ type TermsRecord struct {
 	// Hash is empty at cluster version 1, where terms have no document.
 	Hash string `json:"hash"`
 	protocol.Scope
-	Description     command.UserText   `json:"description"`
-	Columns         []columnRecord     `json:"columns"`
-	Criteria        []command.UserText `json:"criteria"`
-	MinContributors uint32             `json:"min_contributors"`
-	Privacy         *PrivacyRecord     `json:"privacy"`
-	Texts           []textRecord       `json:"texts"`
+	Description     command.UserText    `json:"description"`
+	Columns         []columnRecord      `json:"columns"`
+	Declarations    []declarationRecord `json:"declarations"`
+	Criteria        []command.UserText  `json:"criteria"`
+	MinContributors uint32              `json:"min_contributors"`
+	Privacy         *PrivacyRecord      `json:"privacy"`
+	Texts           []textRecord        `json:"texts"`
+	ModelGraph      *modelGraphRecord   `json:"model_graph,omitempty"`
+	Samples         *samplesRecord      `json:"samples,omitempty"`
 
 	decoded *protocol.Terms
+}
+
+type modelGraphRecord struct {
+	Hash           string `json:"hash"`
+	MemoryBytes    uint64 `json:"memory_bytes"`
+	OperationCount uint64 `json:"operation_count"`
 }
 
 type columnRecord struct {
 	Field string           `json:"field"`
 	Name  command.UserText `json:"name"`
+}
+
+type declarationRecord struct {
+	Names  []command.UserText `json:"names"`
+	Type   string             `json:"type"`
+	Unit   command.UserText   `json:"unit"`
+	Values []command.UserText `json:"values"`
+	// Range has the plausible minimum and maximum, or is empty.
+	Range            []float64          `json:"range"`
+	MissingValues    []command.UserText `json:"missing_values"`
+	DecimalSeparator string             `json:"decimal_separator"`
+	HasExactName     bool               `json:"exact_name"`
+}
+
+func newDeclarationRecord(group protocol.ColumnGroup) declarationRecord {
+	convertTexts := func(texts []string) []command.UserText {
+		return command.ConvertValues(texts, func(text string) command.UserText { return command.UserText(text) })
+	}
+	record := declarationRecord{
+		Names: convertTexts(group.Names), Type: group.Type, Unit: command.UserText(group.Unit), Values: convertTexts(group.Values), Range: []float64{},
+		MissingValues: convertTexts(group.MissingCodes), DecimalSeparator: group.DecimalSeparator, HasExactName: group.HasExactName,
+	}
+	if group.HasRange() {
+		record.Range = []float64{group.Min, group.Max}
+	}
+	return record
 }
 
 type textRecord struct {
@@ -85,11 +121,16 @@ func newTermsRecord(terms *protocol.Terms, version uint32, hash protocol.Hash) T
 	if hash != (protocol.Hash{}) {
 		record.Hash = hex.EncodeToString(hash[:])
 	}
+	if graph := terms.ModelGraph; graph != (protocol.ModelGraph{}) {
+		record.ModelGraph = &modelGraphRecord{hex.EncodeToString(graph.Hash[:]), graph.MemoryBytes, graph.OperationCount}
+	}
+	record.Samples = newSamplesRecord(terms.Samples)
 	for _, field := range terms.Fields {
 		for _, column := range field.Columns {
 			record.Columns = append(record.Columns, columnRecord{field.Name, command.UserText(column)})
 		}
 	}
+	record.Declarations = command.ConvertValues(terms.GroupColumns(), newDeclarationRecord)
 	record.Texts = command.ConvertValues(terms.Texts, record.newTextRecord)
 	return record
 }
@@ -131,8 +172,18 @@ func (t TermsRecord) printConditions(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "Compensation:\t%s per included update\nContributors:\tat least %d in each model version\n", command.FormatMoney(t.Compensation, t.Currency), t.MinContributors)
 	t.Privacy.printText(writer)
+	if t.ModelGraph != nil {
+		fmt.Fprintf(writer, "Model graph:\t%s\n", t.decoded.ModelGraph)
+	}
 	if len(t.Criteria) > 0 {
 		fmt.Fprintf(writer, "Eligibility:\t%s. Taking part reveals that this holds.\n", command.JoinValues(t.Criteria))
+	}
+	printSamples(writer, t.decoded.Samples)
+	for _, group := range t.decoded.GroupColumns() {
+		fmt.Fprintf(writer, "Column:\t%s: %s\n", formatColumns(group.Names), command.UserText(protocol.FormatDeclaration(group.Column)))
+		if group.Type == cells.TypeText && slices.ContainsFunc(t.decoded.Criteria, func(c protocol.Criterion) bool { return c.Operator == "!=" && slices.Contains(group.Names, c.Column) }) {
+			fmt.Fprintln(writer, "\tIts values are not listed, so != excludes similar spellings, and no synonym.")
+		}
 	}
 }
 

@@ -13,8 +13,8 @@ func newBackupVerifyCommand() *cobra.Command {
 		Short: "Check every file of a backup against its hash, offline",
 		Args:  command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			return runBackupStages(cmd, "Verified the backup of", func(startStage backup.StartStage) (*backup.Manifest, error) {
-				return backup.VerifyFiles(cmd.Context(), arguments[0], startStage)
+			return runBackupStages(cmd, "Verified the backup of", func(startStage backup.StartStage) (backup.Summary, error) {
+				return backup.VerifyBackup(cmd.Context(), arguments[0], startStage)
 			})
 		},
 	}

@@ -2,9 +2,11 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,9 +23,11 @@ import (
 )
 
 type initOptions struct {
+	archiveOptions
 	ledgerCount, aggregatorCount         int
 	basePort                             int
 	ledgerAddresses, aggregatorAddresses []string
+	preferredSites                       []string
 }
 
 // provisionedNode is a node that init has written.
@@ -32,6 +36,7 @@ type provisionedNode struct {
 	Role        pki.Role `json:"role"`
 	Address     string   `json:"address"`
 	PeerAddress string   `json:"peer_address,omitempty"`
+	Site        string   `json:"site,omitempty"`
 	Directory   string   `json:"directory"`
 }
 
@@ -42,14 +47,20 @@ func NewInitCommand() *cobra.Command {
 		Short: "Create a cluster directory with credentials and node directories",
 		Long: `Create a cluster directory: the public cluster.json, a certificate authority, a
 credential for each role, and one self-contained directory per node. Nodes use
-loopback unless you give their addresses. An existing directory is never overwritten.`,
+loopback unless you give their addresses. An existing directory is never overwritten.
+In a cluster across data centers or cities, begin each address with SITE=.`,
 		Example: `  fedfence init
   fedfence init --ledger-address a.example:7400 --ledger-address b.example:7400 \
-      --ledger-address c.example:7400 --aggregator-address a.example:7410`,
+      --ledger-address c.example:7400 --aggregator-address a.example:7410 --archive bucket.json
+  fedfence init --ledger-address hanoi=a.example:7400 --ledger-address saigon=b.example:7400 \
+      --ledger-address danang=c.example:7400 --aggregator-address hanoi=a.example:7410 \
+      --aggregator-address saigon=b.example:7410 --prefer-leader hanoi`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return runInit(cmd, &options) },
 	}
 	options.addFlags(cmd)
+	options.addArchiveFlags(cmd)
+	cmd.Flags().StringSliceVar(&options.preferredSites, "prefer-leader", nil, "`SITES` for the leader, the most preferred first (default: the lowest write latency decides)")
 	cmd.AddCommand(newInitAddCommand())
 	return cmd
 }
@@ -57,9 +68,9 @@ loopback unless you give their addresses. An existing directory is never overwri
 func (o *initOptions) addFlags(cmd *cobra.Command) {
 	command.AddNodeCountFlags(cmd, &o.ledgerCount, &o.aggregatorCount)
 	cmd.Flags().IntVar(&o.basePort, "base-port", 7400, "first of the consecutive loopback ports")
-	cmd.Flags().StringArrayVar(&o.ledgerAddresses, "ledger-address", nil, "`HOST:PORT` of a ledger replica (repeatable)")
+	cmd.Flags().StringArrayVar(&o.ledgerAddresses, "ledger-address", nil, "`[SITE=]HOST:PORT` of a ledger replica (repeatable)")
 	cmd.Flags().StringArrayVar(&o.aggregatorAddresses, "aggregator-address", nil,
-		"`HOST:PORT[,PEER_HOST:PEER_PORT]` of an aggregator; the peer address defaults to the next port (repeatable)")
+		"`[SITE=]HOST:PORT[,PEER_HOST:PEER_PORT]` of an aggregator; the peer address defaults to the next port (repeatable)")
 	cmd.MarkFlagsRequiredTogether("ledger-address", "aggregator-address")
 	for _, loopbackFlag := range []string{"ledgers", "aggregators", "base-port"} {
 		cmd.MarkFlagsMutuallyExclusive("ledger-address", loopbackFlag)
@@ -72,7 +83,19 @@ func runInit(cmd *cobra.Command, options *initOptions) error {
 	if err != nil {
 		return err
 	}
+	for _, site := range options.preferredSites {
+		if site == "" || !slices.ContainsFunc(planned, func(n provision.Node) bool { return n.Role == pki.RoleLedger && n.Site == site }) {
+			return fmt.Errorf("--prefer-leader has %q, which is the site of no ledger", site)
+		}
+	}
+	if err := options.resolveArchive(cmd.Context(), planned); err != nil {
+		return err
+	}
 	description, err := provision.CreateCluster(command.GetClusterDirectory(cmd), planned, bootstrapLedger)
+	if err == nil {
+		err = errors.Join(options.saveArchive(command.GetClusterDirectory(cmd)),
+			provision.SaveInitialPreference(command.GetClusterDirectory(cmd), description, options.preferredSites))
+	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +120,9 @@ func printNewCluster(cmd *cobra.Command, description *protocol.Cluster, planned 
 			fmt.Fprintln(writer, "\nCopy each node directory to its machine. Clients need only cluster.json and their credential.")
 		}
 		fmt.Fprintf(writer, "Keep %s secret: it can issue a credential for any role.\n", provision.GetAuthorityPath(directory))
+		if _, err := os.Stat(provision.GetRootPath(directory)); err == nil {
+			fmt.Fprintln(writer, formatRootAdvice(provision.GetRootPath(directory)))
+		}
 	})
 }
 
@@ -119,10 +145,14 @@ func (o *initOptions) planNodes() ([]provision.Node, error) {
 	return nodes, nil
 }
 
-// parseNode splits an aggregator's addresses. Package provision validates the result.
+// parseNode splits the site from the addresses, and an aggregator's addresses. Package provision validates the result.
 func parseNode(role pki.Role, addresses string) provision.Node {
+	var site string
+	if before, after, hasSite := strings.Cut(addresses, "="); hasSite {
+		site, addresses = before, after
+	}
 	if role != pki.RoleAggregator {
-		return provision.Node{Role: role, Address: addresses}
+		return provision.Node{Role: role, Address: addresses, Site: site}
 	}
 	address, peerAddress, hasPeerAddress := strings.Cut(addresses, ",")
 	if !hasPeerAddress {
@@ -130,7 +160,7 @@ func parseNode(role pki.Role, addresses string) provision.Node {
 		number, _ := strconv.Atoi(port)
 		peerAddress = net.JoinHostPort(host, strconv.Itoa(number+1))
 	}
-	return provision.Node{Role: role, Address: address, PeerAddress: peerAddress}
+	return provision.Node{Role: role, Address: address, PeerAddress: peerAddress, Site: site}
 }
 
 func bootstrapLedger(config *node.Config) error {
@@ -138,7 +168,7 @@ func bootstrapLedger(config *node.Config) error {
 }
 
 func describeProvisionedNode(directory, name string, planned provision.Node) provisionedNode {
-	return provisionedNode{name, planned.Role, planned.Address, planned.PeerAddress, provision.GetNodePath(directory, name)}
+	return provisionedNode{name, planned.Role, planned.Address, planned.PeerAddress, planned.Site, provision.GetNodePath(directory, name)}
 }
 
 func printProvisionedNodes(writer io.Writer, nodes ...provisionedNode) {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,7 @@ import (
 )
 
 func newInitAddCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "add {ledger | gateway | aggregator} [HOST:PORT[,PEER_HOST:PEER_PORT]]",
 		Short: "Add a node directory to an existing cluster directory",
 		Long: `Add a node with an empty data directory, and list it in cluster.json. In a loopback
@@ -26,6 +27,8 @@ signature checks and audits off the voters.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: runInitAdd,
 	}
+	cmd.Flags().String("site", "", "`name` of the node's data center or city, which a cluster with sites requires")
+	return cmd
 }
 
 func runInitAdd(cmd *cobra.Command, arguments []string) error {
@@ -52,7 +55,11 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 			return err
 		}
 	}
-	planned.IsGateway = isGateway
+	site, _ := cmd.Flags().GetString("site")
+	if site != "" && planned.Site != "" && site != planned.Site {
+		return fmt.Errorf("--site is %q, but the address names the site %q", site, planned.Site)
+	}
+	planned.IsGateway, planned.Site = isGateway, cmp.Or(site, planned.Site)
 	unlock, err := provision.LockDirectory(cmd.Context(), directory)
 	if err != nil {
 		return err

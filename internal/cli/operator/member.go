@@ -19,8 +19,8 @@ import (
 )
 
 func NewMemberCommand() *cobra.Command {
-	cmd := command.NewGroupCommand("member", "List, check, add and remove ledger replicas",
-		newMemberListCommand(), newMemberSafeToStopCommand(), newMemberAddCommand(), newMemberRemoveCommand())
+	cmd := command.NewGroupCommand("member", "List, check, add and remove ledger replicas, and move the leader",
+		newMemberListCommand(), newMemberSafeToStopCommand(), newMemberAddCommand(), newMemberRemoveCommand(), newMemberPreferLeaderCommand())
 	command.AddCredentialFlag(cmd, pki.RoleOperator)
 	return command.AddRemoteFlags(cmd)
 }

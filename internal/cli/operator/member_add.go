@@ -37,7 +37,7 @@ before NAME votes.`,
 				} else {
 					return fmt.Errorf("the cluster file has no ledger %q, so ADDRESS is required", member.Name)
 				}
-				if err := recordIncarnations(ctx, command.GetClusterDirectory(cmd), exchange, member.Name); err != nil {
+				if err := recordIncarnations(ctx, command.GetClusterDirectory(cmd), exchange, member); err != nil {
 					return err
 				}
 				if err := exchange.AddMember(ctx, member.Name, member.Address); err != nil {
@@ -49,10 +49,13 @@ before NAME votes.`,
 	}
 }
 
-// recordIncarnations must precede the admission of name. It keeps the original of a moved voter, in directory, from leading alone.
-func recordIncarnations(ctx context.Context, directory string, exchange *client.Client, name string) error {
+// recordIncarnations must precede the admission of added. It keeps the original of a moved voter, in directory, from leading alone.
+func recordIncarnations(ctx context.Context, directory string, exchange *client.Client, added protocol.Server) error {
 	status, err := exchange.GetClusterStatus(ctx)
 	if err != nil {
+		return err
+	}
+	if err := checkAddedAddress(status, added); err != nil {
 		return err
 	}
 	info, err := exchange.GetClusterInfo(ctx)
@@ -68,7 +71,7 @@ func recordIncarnations(ctx context.Context, directory string, exchange *client.
 			replica, _ := exchange.GetReplicaStatus(ctx, member.GetName(), client.MaxAttempts(1)) // An unreachable voter may run any release.
 			version = replica.GetMaxClusterVersion()
 		}
-		if err := provision.RecordAdmission(directory, exchange.Cluster(), member, name, version < exactIncarnationVersion); err != nil {
+		if err := provision.RecordAdmission(directory, exchange.Cluster(), member, added.Name, version < exactIncarnationVersion); err != nil {
 			return fmt.Errorf("record the incarnation of %s in the cluster directory: %w", member.GetName(), err)
 		}
 	}

@@ -36,6 +36,9 @@ and record. If the replica is gone for good and may hold the last copies, pass -
 				if !slices.ContainsFunc(status.GetMembers(), func(member *fedfencev1.Member) bool { return member.GetName() == name }) {
 					return fmt.Errorf("%q is not a member: 'fedfence member list' shows the names", name)
 				}
+				if err := checkRemainingVoters(status, name); err != nil {
+					return err
+				}
 				if err := removeMember(ctx, cmd, exchange, status, name); err != nil {
 					return err
 				}

@@ -29,9 +29,10 @@ type stopCheckRecord struct {
 func newMemberSafeToStopCommand() *cobra.Command {
 	var waitTimeout time.Duration
 	cmd := &cobra.Command{
-		Use:   "safe-to-stop NAME...",
+		Use:   "safe-to-stop NAME_OR_SITE...",
 		Short: "Check that the exchange keeps working without some nodes",
 		Long: `Check that the named replicas and aggregators can be stopped together, and their disks replaced.
+A site stands for all of its nodes.
 The exit status is 0 only if the other replicas include a connected majority of the members, each
 with every acknowledged write and every model, if no member is still copying history,
 and if another aggregator is ready to take over. Each member checks its files first.
@@ -50,7 +51,8 @@ The check reserves nothing, so only one operator should stop nodes at a time.`,
 					if err != nil {
 						return nil, err
 					}
-					return listStopBlockingReasons(listMemberRecords(cmd.Context(), exchange, status, check), listAggregatorRecords(exchange.Cluster(), status), names)
+					nodeNames := expandSites(names, mapSites(exchange.Cluster(), status))
+					return listStopBlockingReasons(listMemberRecords(cmd.Context(), exchange, status, check), listAggregatorRecords(exchange.Cluster(), status), nodeNames)
 				})
 			})
 			if err != nil {
@@ -112,7 +114,7 @@ func listStopBlockingReasons(members []MemberRecord, aggregators []aggregatorRec
 		members = slices.DeleteFunc(members, func(member MemberRecord) bool { return member.Name == command.UserText(name) })
 		aggregators = slices.DeleteFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.Name == command.UserText(name) })
 		if len(members)+len(aggregators) == nodeCount {
-			return nil, fmt.Errorf("%q is neither a member nor an aggregator: 'fedfence status' shows the names", name)
+			return nil, fmt.Errorf("%q is neither a member nor an aggregator, nor the site of one: 'fedfence status' shows the names", name)
 		}
 	}
 	if members = slices.DeleteFunc(members, isGateway); len(members) < memberCount {

@@ -19,6 +19,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -116,13 +117,18 @@ func (r *rotation) saveResult(ctx context.Context, prepared *provision.Rotation)
 		return err
 	}
 	description := *r.exchange.Cluster()
-	for _, name := range node.ListRevokedNames(r.trust) {
-		description.RevokeNode(name)
-	}
-	if err := audit.UpdateCheckpointKeys(&description, r.trust.GetCheckpointKeys()); err != nil {
+	if err := applyNodeTrust(&description, r.trust); err != nil {
 		return err
 	}
 	return prepared.SaveResult(&description, r.trust)
+}
+
+// applyNodeTrust adds the ledger's revoked nodes and checkpoint keys to description.
+func applyNodeTrust(description *protocol.Cluster, trust *fedfencev1.NodeTrust) error {
+	for _, name := range node.ListRevokedNames(trust) {
+		description.RevokeNode(name)
+	}
+	return audit.UpdateCheckpointKeys(description, trust.GetCheckpointKeys())
 }
 
 // listRemainingNodes returns the nodes of the role that the ledger or the cluster file knows, except the revoked ones.
@@ -205,6 +211,6 @@ func (r RotationRecord) printText(writer io.Writer) {
 		fmt.Fprintln(writer, "Unused enrollment codes are cancelled: 'fedfence patient invite-all' renews those of a file.")
 	}
 	if r.RevokedNode != "" {
-		fmt.Fprintln(writer, "docs/node-revocation.md has the remaining steps, and says what a thief keeps.")
+		fmt.Fprintln(writer, "docs/reference/node-revocation.md has the remaining steps, and says what a thief keeps.")
 	}
 }

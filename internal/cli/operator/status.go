@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/cli/display"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,6 +31,11 @@ type StatusRecord struct {
 	TimeMs      int64              `json:"time_ms"`
 	Ledgers     []replicaRecord    `json:"ledgers"`
 	Aggregators []aggregatorRecord `json:"aggregators"`
+	placementRecord
+	// LogArchive is nil if no leader answered.
+	LogArchive *archiveRecord `json:"log_archive"`
+	// Witness is nil if the exchange has none.
+	Witness *display.WitnessRecord `json:"witness"`
 	// unrecoveredNames are members, other than gateways, that are not Recovered.
 	unrecoveredNames []string
 }
@@ -47,6 +53,9 @@ type replicaRecord struct {
 	ClusterVersion    uint32           `json:"cluster_version"`
 	MaxClusterVersion uint32           `json:"max_cluster_version"`
 	isStalled         bool
+	// status is nil if the replica did not answer.
+	status  *fedfencev1.ReplicaStatus
+	archive *fedfencev1.LogArchiveStatus
 }
 
 type aggregatorRecord struct {
@@ -62,7 +71,8 @@ func NewStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the state of every ledger replica and aggregator",
 		Long: `Show the state of every ledger replica and aggregator. The exit status is 0 only if a ledger
-majority answers, and every replica confirms that it votes, applies writes, has the same records, and has its copy of all history.`,
+majority answers, and every replica confirms that it votes, applies writes, has the same records, and has its copy of all history.
+A log archive, if the cluster has one, must be attached. It also shows what the loss of each site would cost, and names each link above 500 ms as unsupported. A majority of its witness must be cosigning, and no replica of it halted.`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
@@ -79,8 +89,10 @@ majority answers, and every replica confirms that it votes, applies writes, has 
 					err = errors.New("a replica applies no writes, so stop no other")
 				case len(record.unrecoveredNames) > 0:
 					err = fmt.Errorf("history lacks its full number of copies, so replace no other disk. Not recovered: %s", command.UserText(strings.Join(record.unrecoveredNames, ", ")))
+				case record.LogArchive != nil && record.LogArchive.State != archiveNone && record.LogArchive.State != archiveAttached:
+					err = errors.New("the log archive is not attached, so acknowledged writes may be only on the replicas' disks")
 				}
-				return cmp.Or(command.PrintResult(cmd, record, record.printText), err)
+				return cmp.Or(command.PrintResult(cmd, record, record.printText), err, record.Witness.CheckReplicas(protocol.WitnessMajority))
 			})
 		},
 	}
@@ -113,6 +125,7 @@ func getStatus(readCtx, ctx context.Context, exchange *client.Client) (StatusRec
 	return StatusRecord{
 		ClusterID: description.ID, HasMajority: err == nil, Leader: command.UserText(status.GetLeader()), Position: status.GetPosition(),
 		TimeMs: status.GetTimeMs(), Ledgers: replicas, Aggregators: listAggregatorRecords(description, status), unrecoveredNames: unrecoveredNames,
+		LogArchive: newArchiveRecord(replicas), placementRecord: newPlacementRecord(description, status, replicas), Witness: getWitnessRecord(ctx, exchange),
 	}, err
 }
 
@@ -127,7 +140,7 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 	status, err := getSettledStatus(ctx, exchange, server.Name)
 	record := replicaRecord{
 		Name: command.UserText(server.Name), Address: command.UserText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
-		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()), isStalled: status.GetStalled(),
+		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()), isStalled: status.GetStalled(), status: status, archive: status.GetLogArchive(),
 	}
 	if err == nil {
 		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
@@ -209,6 +222,7 @@ func (s StatusRecord) printText(writer io.Writer) {
 	} else {
 		fmt.Fprintf(writer, "Cluster %s: no ledger majority\n", s.ClusterID)
 	}
+	s.LogArchive.printText(writer)
 	command.PrintSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tCLUSTER VERSION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
 		if r.State == "unreachable" {
 			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
@@ -225,4 +239,6 @@ func (s StatusRecord) printText(writer io.Writer) {
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s", a.Name, a.Address, a.State, age, a.Detail)
 	})
+	s.printPlacement(writer)
+	s.Witness.PrintText(writer)
 }

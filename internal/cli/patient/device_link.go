@@ -3,6 +3,7 @@ package patient
 import (
 	"fmt"
 	"math"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,10 @@ func newDeviceLinkCommand() *cobra.Command {
 				return err
 			}
 			if err := updateDeviceFile(cmd, arguments[0], func(file *identity.File) error { return file.LinkDevice(pairing) }); err != nil {
+				return err
+			}
+			// The samples may be those of the previous patient, and the next run imports them again.
+			if err := os.RemoveAll(getSamplesDirectory(arguments[0])); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Linked to patient %s. To train, run:\n  fedfence device run %s --data FILE\n", pairing.Patient, command.QuoteArgument(arguments[0]))

@@ -40,7 +40,7 @@ With --window, run one session as a phone does, and print when the next is usefu
 			return runLinkedDevice(cmd, arguments[0], options)
 		},
 	}
-	cmd.Flags().StringVar(&options.dataPath, "data", "", "CSV `file` with the patient's rows")
+	cmd.Flags().StringVar(&options.dataPath, "data", "", "CSV `file` with the patient's rows, or an Apple Health export or FHIR resources, also as a directory")
 	cmd.Flags().BoolVar(&isSynthetic, "synthetic", false, "train on synthetic ECG beats, for a demonstration")
 	cmd.Flags().DurationVar(&options.syncInterval, "sync-interval", 30*time.Second, "time between two fetches of the mandates in the 15 minutes after linking")
 	cmd.Flags().DurationVar(&options.window, "window", 0, "run one session of at most this duration")
@@ -66,8 +66,15 @@ func runLinkedDevice(cmd *cobra.Command, path string, options deviceRunOptions) 
 		return err
 	}
 	report := func(message string) { fmt.Fprintln(cmd.OutOrStdout(), command.UserText(message)) }
+	healthData, err := openHealthData(cmd.Context(), patient, device, path, options.dataPath, report)
+	if err != nil {
+		return err
+	}
+	if healthData != nil {
+		defer healthData.WaitForImport()
+	}
 	participant, err := linkeddevice.NewParticipant(linkeddevice.Config{
-		Patient: patient, PatientID: device.Pairing.Patient, Device: exchange.NewDevice(device.DeviceKey), DataPath: options.dataPath, Report: report,
+		Patient: patient, PatientID: device.Pairing.Patient, Device: exchange.NewDevice(device.DeviceKey), DataPath: options.dataPath, HealthData: healthData, Report: report,
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ const PatientFlag = "patient"
 func NewPatientCommand() *cobra.Command {
 	cmd := command.NewGroupCommand("patient", "Enroll patients, and grant, revoke and audit their consent",
 		newPatientInviteCommand(), newPatientInviteAllCommand(), newPatientCloseCommand(),
-		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
+		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientRemoveDeviceCommand(), newPatientAuditCommand(),
 		newPatientReceiptCommand(), newPatientFHIRCommand(), newPatientRotateKeyCommand(),
 		newPatientRecoveryCodeCommand(), newPatientRecoverCommand(), newPatientReapplyCommand())
 	command.AddCredentialFlag(cmd, pki.RoleRegistrar)

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ func newPatientAuditCommand() *cobra.Command {
 					return err
 				}
 				record := NewAuditRecord(subject.ID, audit)
-				record.language, record.SpentIsLowerBound = display.GetLanguage(cmd), len(subject.Exchange.Cluster().PreviousIDs) > 0
+				record.language, record.SpentIsLowerBound = display.GetLanguage(cmd), slices.ContainsFunc(audit.GetRevocations(), (*fedfencev1.AuditRevocation).GetLacksCharges)
 				for i, study := range audit.GetStudies() {
 					if err := record.Studies[i].addTerms(study, record.Mandates); err != nil {
 						return err
@@ -54,9 +55,10 @@ type AuditRecord struct {
 	ClosureTimeMs int64 `json:"closure_time_ms"`
 	// AuthorizedKeys are those of recovery codes.
 	AuthorizedKeys []authorizedKeyRecord `json:"authorized_keys"`
+	Devices        []deviceRecord        `json:"devices"`
 	// The embedded totals are over all studies.
 	SpendingRecord
-	// SpentIsLowerBound is set after a restore, which loses the charges that follow its backup.
+	// SpentIsLowerBound is set after a restore before cluster version 4, which lost the charges that followed its backup.
 	SpentIsLowerBound bool             `json:"spent_is_lower_bound"`
 	BenchmarkCluster  bool             `json:"benchmark_cluster"`
 	Notice            command.UserText `json:"notice"`
@@ -97,6 +99,13 @@ type authorizedKeyRecord struct {
 	TimeMs        int64  `json:"time_ms"`
 }
 
+type deviceRecord struct {
+	// DeviceKey has its checksum.
+	DeviceKey       string `json:"device_key"`
+	LinkPosition    uint64 `json:"link_position"`
+	RemovalPosition uint64 `json:"removal_position"`
+}
+
 type contributionRecord struct {
 	display.MandateReference
 	Version        uint64 `json:"version"`
@@ -130,6 +139,9 @@ func NewAuditRecord(patient protocol.PatientID, audit *fedfencev1.GetAuditRespon
 		}),
 		AuthorizedKeys: command.ConvertValues(audit.GetAuthorizedKeys(), func(k *fedfencev1.AuthorizedKey) authorizedKeyRecord {
 			return authorizedKeyRecord{hex.EncodeToString(k.GetPublicKey()), k.GetKeyGeneration(), k.GetPosition(), k.GetTimeMs()}
+		}),
+		Devices: command.ConvertValues(audit.GetDevices(), func(d *fedfencev1.AuditDevice) deviceRecord {
+			return deviceRecord{protocol.FormatDeviceKey(d.GetPublicKey()), d.GetLinkPosition(), d.GetRemovalPosition()}
 		}),
 		Contributions: command.ConvertValues(audit.GetContributions(), func(c *fedfencev1.Contribution) contributionRecord {
 			return contributionRecord{
@@ -171,6 +183,9 @@ func (a AuditRecord) PrintText(writer io.Writer) {
 	}
 	command.PrintSection(writer, "Revocations", "STUDY\tBY\tPOSITION\tTIME\tMANDATES ENDED", a.Revocations, func(r AuditRevocationRecord) string {
 		return fmt.Sprintf("%s\t%s\t%d\t%s\t%d", getStudyName(r.StudyID), r.Kind, r.Position, command.FormatTime(r.TimeMs), len(r.Ended))
+	})
+	command.PrintSection(writer, "Devices", "KEY\tREMOVED", a.Devices, func(d deviceRecord) string {
+		return fmt.Sprintf("%s\t%t", d.DeviceKey, d.RemovalPosition > 0)
 	})
 	command.PrintSection(writer, "Recovery codes", "POSITION\tCREATED\tVALID", a.AuthorizedKeys, func(k authorizedKeyRecord) string {
 		return fmt.Sprintf("%d\t%s\t%t", k.Position, command.FormatTime(k.TimeMs), k.KeyGeneration == a.KeyGeneration)

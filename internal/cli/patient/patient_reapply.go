@@ -1,7 +1,6 @@
 package patient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,33 +53,54 @@ func logAccountChange(cmd *cobra.Command, change accountChange) {
 type reapplicationRecord struct {
 	Disabled []protocol.PatientID `json:"disabled"`
 	Closed   []protocol.PatientID `json:"closed"`
+	// RemainingRegistrars are those for whom grants still wait.
+	RemainingRegistrars []string `json:"remaining_registrars,omitempty"`
 }
 
 func newPatientReapplyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "reapply [FILE]",
+	var hasNoChanges bool
+	cmd := &cobra.Command{
+		Use:   "reapply [FILE...]",
 		Short: "Repeat the key replacements and closures that a restore lost (registrar)",
-		Long: `Disable the keys and close the accounts that a restore from a backup made valid again.
+		Long: `Disable the keys and close the accounts that the restore of an incomplete log made valid again.
+The restored patients can grant once every registrar has done so.
 FILE is by default ` + accountLogName + ` in the cluster directory, to which 'invite --patient',
-'rotate-key' and 'close' add each change. The command is safe to repeat.`,
-		Args: command.RequireArguments(0, 1),
-		RunE: func(cmd *cobra.Command, arguments []string) error {
-			var log accountLog
-			if err := jsonfile.ReadValue(cmp.Or(append(arguments, getAccountLogPath(cmd))...), accountLogFormatVersion, &log); err != nil {
-				return fmt.Errorf("%w\nName the file from your earlier cluster directory. It exists once you have replaced a key or closed an account", err)
+'rotate-key' and 'close' add each change. Name all of your files in one run. The command is safe to repeat.`,
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if len(paths) == 0 && !hasNoChanges {
+				paths = []string{getAccountLogPath(cmd)}
 			}
-			record := reapplicationRecord{[]protocol.PatientID{}, []protocol.PatientID{}}
-			err := command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
-				for _, change := range log.Changes {
-					if err := record.reapplyChange(ctx, exchange, change); err != nil {
-						return fmt.Errorf("patient %s: %w", change.PatientID, err)
-					}
+			var changes []accountChange
+			for _, path := range paths {
+				var log accountLog
+				if err := jsonfile.ReadValue(path, accountLogFormatVersion, &log); err != nil {
+					return fmt.Errorf("%w\nName the file from your earlier cluster directory, or pass --no-changes if you never replaced a key or closed an account", err)
 				}
-				return nil
+				changes = append(changes, log.Changes...)
+			}
+			record := reapplicationRecord{Disabled: []protocol.PatientID{}, Closed: []protocol.PatientID{}}
+			err := command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
+				return record.reconcileAccounts(ctx, exchange, changes)
 			})
 			return errors.Join(err, command.PrintResult(cmd, record, record.printText))
 		},
 	}
+	cmd.Flags().BoolVar(&hasNoChanges, "no-changes", false, "state that you never replaced a key or closed an account, and so have no FILE")
+	return cmd
+}
+
+func (r *reapplicationRecord) reconcileAccounts(ctx context.Context, exchange *client.Client, changes []accountChange) error {
+	for _, change := range changes {
+		if err := r.reapplyChange(ctx, exchange, change); err != nil {
+			return fmt.Errorf("patient %s: %w", change.PatientID, err)
+		}
+	}
+	info, err := exchange.GetClusterInfo(ctx)
+	if info.GetAwaitsReconciliation() {
+		r.RemainingRegistrars, err = exchange.ReconcileAccounts(ctx)
+	}
+	return err
 }
 
 // reapplyChange does nothing if the ledger has the change or a later one of its kind.
@@ -126,4 +146,7 @@ func isRestore(revocation *fedfencev1.AuditRevocation) bool {
 func (r *reapplicationRecord) printText(writer io.Writer) {
 	command.PrintSection(writer, "Disabled keys, whose patients need 'fedfence patient invite --patient ID'", "PATIENT ID", r.Disabled, protocol.PatientID.String)
 	command.PrintSection(writer, "Closed accounts", "PATIENT ID", r.Closed, protocol.PatientID.String)
+	if len(r.RemainingRegistrars) > 0 {
+		fmt.Fprintf(writer, "\nGrants still wait for the registrars %q.\n", r.RemainingRegistrars)
+	}
 }

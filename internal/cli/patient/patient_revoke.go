@@ -80,5 +80,8 @@ func reportRevocation(cmd *cobra.Command, patient protocol.PatientID, receipt *f
 	record := RevocationRecord{newReceiptRecord(patient, receipt), display.RevocationNotice}
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Revoked at position %d. Mandates ended: %d.\n%s\n", record.Position, len(record.Ended), record.Notice)
+		if description, err := command.LoadCluster(cmd); err == nil && description.Witness != nil {
+			fmt.Fprintf(writer, "'fedfence patient receipt' shows when the witness %s has confirmed it.\n", command.UserText(description.Witness.Name))
+		}
 	})
 }

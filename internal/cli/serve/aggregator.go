@@ -7,8 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/server"
 	"github.com/vuong-health-commons/fedfence/internal/base/cpupriority"
+	"github.com/vuong-health-commons/fedfence/internal/base/gctarget"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -21,13 +23,16 @@ func NewAggregatorCommand() *cobra.Command {
 		Short: "Run an aggregator",
 		Long: `Run an aggregator: serve devices, and coordinate a share of the studies.
 
-On SIGTERM it refuses devices, hands its studies to other aggregators, and exits
-once the rounds that hold its updates have ended. A second signal stops it at once.`,
+On SIGTERM it refuses devices, hands its studies and updates to other aggregators,
+and exits within 10 s. If none can take the updates, it exits once their rounds have
+ended. A second signal stops it at once.`,
 		Args: command.RequireArguments(0, 0),
 	}
 	flags := node.AddFlags(cmd.Flags(), pki.RoleAggregator)
 	memoryBudgetMiB := cmd.Flags().Uint32("memory-budget-mib", server.DefaultMemoryBudgetBytes>>20,
 		"memory for updates in `MiB`; retained updates beyond it are encrypted and written to the data directory")
+	hasPSKResumption := cmd.Flags().Bool("psk-resumption", deviceapi.IsPSKResumptionDefault,
+		"resume devices' connections with TLS 1.3 psk_ke and early data; with false, every connection uses Go's crypto/tls")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := flags.LoadConfig()
 		if err != nil {
@@ -48,7 +53,9 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 			}
 		}
 		cpupriority.CoalesceTimers()
-		options := server.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
+		gctarget.StartAdjusting()
+		options := server.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20, HasPSKResumption: *hasPSKResumption}
+		go config.FollowStatements(cmd.Context())
 		return server.RunNode(cmd.Context(), config, options, deviceListener, peerListener)
 	}
 	return cmd

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/web/portal"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+// portalBallastBytes are never touched. The portal's live heap is small, so it would otherwise collect garbage every few milliseconds.
+const portalBallastBytes = 128 << 20
 
 func NewPortalCommand() *cobra.Command {
 	var address, certificatePath, keyPath string
@@ -86,5 +90,6 @@ func servePortal(ctx context.Context, description *protocol.Cluster, serverListP
 		return errors.Join(err, listener.Close())
 	}
 	defer handler.Close()
+	defer runtime.KeepAlive(make([]byte, portalBallastBytes))
 	return web.ServeListener(ctx, listener, handler, tlsConfig)
 }

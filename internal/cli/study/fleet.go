@@ -24,11 +24,11 @@ const (
 )
 
 type fleetFlags struct {
-	study, dataPath, testDataPath, subjectColumn, algorithm string
-	awaitsQueries                                           bool
-	deviceCount                                             int
-	versionCount                                            uint64
-	config                                                  fleet.Config
+	deviceFlags
+	study, algorithm string
+	awaitsQueries    bool
+	versionCount     uint64
+	config           fleet.Config
 }
 
 func NewFleetCommand() *cobra.Command {
@@ -46,12 +46,9 @@ credentials in the cluster directory, and prints a line per round.`,
 	set := cmd.Flags()
 	set.StringVar(&flags.study, "study", "", "`name` or ID of the study (required)")
 	set.StringVar(&flags.dataPath, "data", "", "CSV `file` whose rows are divided among the devices (default: synthetic ECG beats)")
-	set.StringVar(&flags.testDataPath, "test-data", "", "CSV `file` on which each version is scored")
-	set.StringVar(&flags.subjectColumn, "subject", "", "`column` of --data that identifies the patient: each of its values gets one device")
-	set.BoolVar(&flags.awaitsQueries, "wait", false, "also run while the study is paused or at its version limit, for statistics and evaluation")
-	set.IntVar(&flags.deviceCount, "devices", 0, "number of devices (default: enough for the cohort and the data)")
+	flags.addFlags(cmd)
+	set.BoolVar(&flags.awaitsQueries, "wait", false, "also run while the study is paused or its training has ended, for statistics and evaluation")
 	set.Uint64Var(&flags.versionCount, "versions", 0, "stop after this many versions (default: run until interrupted)")
-	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0, "`fraction` of selected devices that never upload")
 	set.Uint64Var(&flags.config.Seed, "seed", 1, "seed of the synthetic data and the dropouts")
 	set.StringVar(&flags.algorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the keys: ed25519 or p256")
 	command.AddCredentialFlag(cmd, pki.RoleResearcher)
@@ -59,16 +56,13 @@ credentials in the cluster directory, and prints a line per round.`,
 }
 
 func (f *fleetFlags) validateFlags() (err error) {
-	switch {
-	case f.study == "":
+	if f.study == "" {
 		return errors.New("--study is required: 'fedfence study list' shows the studies")
-	case f.subjectColumn != "" && (f.dataPath == "" || f.deviceCount != 0):
-		return errors.New("--subject requires --data, and excludes --devices")
-	case f.deviceCount < 0 || f.deviceCount > maxFleetSize:
-		return fmt.Errorf("--devices is %d, expected 1 to %d", f.deviceCount, maxFleetSize)
-	case !(f.config.DropoutFraction >= 0 && f.config.DropoutFraction < 1):
-		return fmt.Errorf("--dropout is %v, expected at least 0 and less than 1", f.config.DropoutFraction)
 	}
+	if err := f.validateDevices(); err != nil {
+		return err
+	}
+	f.config.DropoutFraction = f.dropoutFraction
 	if f.config.Algorithm, err = protocol.ParseAlgorithm(f.algorithm); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +43,7 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 	if err != nil {
 		return study, err
 	}
+	study.Spec = study.Spec.WithDeclarations(terms.Columns)
 	cmd.Printf("Model: %s.\n", study.Spec.DescribeTask())
 	if f.testDataPath != "" {
 		table, err := study.Spec.LoadFile(f.testDataPath, terms.Criteria...)
@@ -59,7 +59,9 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 func (f *fleetFlags) checkOpensRounds(described *fedfencev1.GetStudyResponse) error {
 	switch err := consent.CheckOpensRounds(described.GetStudy(), described.GetCluster().GetTimeMs()); {
 	case errors.Is(err, consent.ErrPrivacyBudgets): // The fleet's grants resume the study.
-	case !errors.Is(err, consent.ErrStudyPaused) && !errors.Is(err, consent.ErrVersionLimit):
+	case errors.Is(err, consent.ErrCompensationBudget) && !fleet.CanPayQuery(described.GetStudy()):
+		return err
+	case !errors.Is(err, consent.ErrStudyPaused) && !errors.Is(err, consent.ErrVersionLimit) && !errors.Is(err, consent.ErrCompensationBudget):
 		return err
 	case !f.awaitsQueries:
 		return fmt.Errorf("%w (--wait waits for a round)", err)
@@ -69,8 +71,6 @@ func (f *fleetFlags) checkOpensRounds(described *fedfencev1.GetStudyResponse) er
 
 func (f *fleetFlags) loadData(cmd *cobra.Command, study fleet.Study, criteria []protocol.Criterion) (func(deviceIndex int) *train.Table, error) {
 	switch {
-	case f.subjectColumn != "":
-		return f.loadSubjects(cmd, study.Spec, criteria)
 	case f.dataPath == "" && (study.Spec.Preset != train.PresetBeats || len(criteria) > 0):
 		return nil, fmt.Errorf("--data is required, because study %s has eligibility criteria, or its model does not read ECG beats", study.GetName())
 	case f.dataPath == "":
@@ -78,37 +78,6 @@ func (f *fleetFlags) loadData(cmd *cobra.Command, study fleet.Study, criteria []
 		f.deviceCount = cmp.Or(f.deviceCount, 2*int(study.GetConfig().GetCohortSize()))
 		return fleet.GenerateBeats(f.config.Seed), nil
 	}
-	table, err := study.Spec.LoadFile(f.dataPath, criteria...)
-	if err != nil {
-		return nil, err
-	}
-	printTableCounts(cmd, table, criteria)
-	f.deviceCount = cmp.Or(f.deviceCount, fleet.ChooseDeviceCount(study.GetConfig(), table.CountRows()))
-	if f.deviceCount > table.CountRows() {
-		cmd.Printf("The %d devices share these rows, so statistics and evaluation count some more than once.\n", f.deviceCount)
-	}
-	return fleet.PartitionTable(table, f.deviceCount), nil
-}
-
-func (f *fleetFlags) loadSubjects(cmd *cobra.Command, spec *train.Spec, criteria []protocol.Criterion) (func(deviceIndex int) *train.Table, error) {
-	table, subjects, err := spec.LoadSubjects(f.dataPath, f.subjectColumn, criteria...)
-	if err != nil {
-		return nil, err
-	}
-	if f.deviceCount = len(subjects); f.deviceCount > maxFleetSize {
-		return nil, fmt.Errorf("column %q has %d subjects, above the limit of %d", f.subjectColumn, f.deviceCount, maxFleetSize)
-	}
-	printTableCounts(cmd, table, criteria)
-	eligible := slices.DeleteFunc(slices.Clone(subjects), func(rows *train.Table) bool { return rows.CountRows() == 0 })
-	cmd.Printf("Subjects: %d, of which %d have such rows. The others never check in.\n", len(subjects), len(eligible))
-	return func(deviceIndex int) *train.Table { return subjects[deviceIndex] }, nil
-}
-
-func printTableCounts(cmd *cobra.Command, table *train.Table, criteria []protocol.Criterion) {
-	noun := "rows"
-	if len(criteria) > 0 {
-		noun = "eligible rows"
-	}
-	cmd.Printf("Data: %d %s, with %d missing values. %d rows without a label are left out.\n",
-		table.CountRows(), noun, table.MissingValueCount, table.UnlabeledRowCount)
+	_, readTable, err := f.loadTables(cmd.OutOrStderr(), study.Spec, study.GetConfig(), criteria)
+	return readTable, err
 }

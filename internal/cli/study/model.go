@@ -8,7 +8,8 @@ import (
 )
 
 func NewModelCommand() *cobra.Command {
-	cmd := command.NewGroupCommand("model", "Download published models and their receipts", newModelGetCommand(), newModelReceiptCommand())
+	cmd := command.NewGroupCommand("model", "Download, apply, export and document models",
+		newModelGetCommand(), newModelPredictCommand(), newModelExportCommand(), newModelCardCommand(), newModelReceiptCommand())
 	command.AddCredentialFlag(cmd, pki.RoleResearcher)
 	return command.AddRemoteFlags(cmd)
 }

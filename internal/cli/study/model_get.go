@@ -43,12 +43,11 @@ type ModelRecord struct {
 	File               command.UserText `json:"file"`
 	// SourceVersion is nil unless the version is a rollback.
 	SourceVersion *uint64 `json:"source_version"`
-	// FileHash differs from ModelHash if the optimizer state was removed, or federated means and scales were written into the spec.
+	// FileHash differs from ModelHash if the optimizer state was removed, or federated means and scales or the columns' declarations were added.
 	FileHash string `json:"file_hash"`
 }
 
 func newModelGetCommand() *cobra.Command {
-	var number uint64
 	var outputPath string
 	var force, keepsOptimizerState bool
 	cmd := &cobra.Command{
@@ -56,11 +55,11 @@ func newModelGetCommand() *cobra.Command {
 		Short: "Save a version's safetensors file, checked against its hash in the ledger",
 		Args:  command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			if !cmd.Flags().Changed("version") {
-				number = client.HeadVersion
+			if err := checkSafetensorsPath(outputPath); err != nil {
+				return err
 			}
 			return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-				record, model, err := downloadModel(ctx, exchange, arguments[0], number, keepsOptimizerState)
+				record, model, err := downloadModel(ctx, exchange, arguments[0], getVersionNumber(cmd), keepsOptimizerState)
 				if err != nil {
 					return err
 				}
@@ -81,7 +80,7 @@ func newModelGetCommand() *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().Uint64Var(&number, "version", 0, "version `number`; 0 is the initial model (default: the latest)")
+	addVersionFlag(cmd)
 	cmd.Flags().StringVarP(&outputPath, "output", "o", "", "output `file` (default: STUDY-vVERSION.safetensors)")
 	cmd.Flags().BoolVar(&keepsOptimizerState, "optimizer-state", false, "keep the tensor "+tensor.OptimizerStateTensor+" of a fedadam study")
 	cmd.Flags().BoolVar(&force, "force", false, "replace an output file that has other content")
@@ -119,7 +118,7 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 	}
 	file := model.GetModel()
 	if !keepsOptimizerState {
-		if file, err = train.ExportModel(study, file); err != nil {
+		if file, err = train.ExportVersion(ctx, exchange, study, version.GetNumber(), file); err != nil {
 			return ModelRecord{}, nil, err
 		}
 	}

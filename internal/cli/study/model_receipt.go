@@ -12,21 +12,17 @@ import (
 )
 
 func newModelReceiptCommand() *cobra.Command {
-	var number uint64
 	cmd := &cobra.Command{
 		Use:   "receipt STUDY",
 		Short: "Save the proof that the ledger has a version, with its model hash and manifest",
 		Args:  command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			if !cmd.Flags().Changed("version") {
-				number = client.HeadVersion
-			}
 			return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
 				study, err := exchange.FindStudy(ctx, arguments[0])
 				if err != nil {
 					return err
 				}
-				receipt, err := exchange.GetVersionReceipt(ctx, study.GetId(), number)
+				receipt, err := exchange.GetVersionReceipt(ctx, study.GetId(), getVersionNumber(cmd))
 				if err != nil {
 					return err
 				}
@@ -34,7 +30,7 @@ func newModelReceiptCommand() *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().Uint64Var(&number, "version", 0, "version `number`; 0 is the initial model (default: the latest)")
+	addVersionFlag(cmd)
 	command.AddOutputFlags(cmd, "receipt-POSITION.tlog-proof")
 	return cmd
 }

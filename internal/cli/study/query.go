@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -37,48 +39,53 @@ type studyHead struct {
 	spec       *train.Spec
 	parameters []float32
 	metadata   map[string]string
+	// isTraining means that a training round may open between two queries. It is false in a simulation.
+	isTraining bool
 }
 
-// queryOptions are the flags that all queries have.
-type queryOptions struct {
-	query.RecordLimit
-	isBasic bool
-}
-
-type queryBuilder func(studyHead, queryOptions) (*fedfencev1.Query, error)
-
-// addQueryAction makes cmd request the query of build, wait for its round, and print the result.
-func addQueryAction(cmd *cobra.Command, build queryBuilder) *cobra.Command {
-	var options queryOptions
-	cmd.Flags().BoolVar(&options.isBasic, "basic", false, "use version 1 of the query, which older devices answer too, and which has fewer figures")
-	cmd.Flags().Uint32Var(&options.MaxRecordCount, "max-records", 0,
-		"a device's records count as at most `N` (default: 1 in a private study, and otherwise no limit)")
-	cmd.Long, cmd.Args = cmd.Short+".\n"+queryHelp, command.RequireArguments(1, 1)
-	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+// buildClusterCommand returns the subcommand that requests the query, waits for its rounds, and prints the result.
+func (c queryCommand) buildClusterCommand() *cobra.Command {
+	c.cmd.Long, c.cmd.Args = c.cmd.Short+".\n"+queryHelp, command.RequireArguments(1, 1)
+	c.cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-			head, err := findStudyHead(ctx, exchange, arguments[0])
-			if err != nil {
-				return err
-			}
-			if consent.GetPrivacy(head.study.GetTerms()).IsPrivate() {
-				options.MaxRecordCount = max(options.MaxRecordCount, 1)
-			}
-			requested, err := build(head, options)
-			if err != nil {
-				return err
-			}
-			round, err := runQuery(ctx, cmd, exchange, head.study, requested)
-			if err != nil {
-				return err
-			}
-			record, err := fetchResultRecord(ctx, exchange, round, head.spec)
-			if err != nil {
+			record, err := c.runRounds(clusterTarget{ctx, cmd, exchange, arguments[0]}, func(forecast ForecastRecord) error {
+				if c.options.isDryRun {
+					return command.PrintResult(cmd, forecast, forecast.printText)
+				}
+				table := tabwriter.NewWriter(cmd.ErrOrStderr(), 0, 0, 2, ' ', 0)
+				if forecast.IsPrivate {
+					forecast.printText(table)
+				}
+				return table.Flush()
+			})
+			if err != nil || record == nil {
 				return err
 			}
 			return command.PrintResult(cmd, record, record.printText)
 		})
 	}
-	return cmd
+	return c.cmd
+}
+
+type clusterTarget struct {
+	ctx      context.Context
+	cmd      *cobra.Command
+	exchange *client.Client
+	nameOrID string
+}
+
+func (t clusterTarget) readHead() (studyHead, error) {
+	head, err := findStudyHead(t.ctx, t.exchange, t.nameOrID)
+	head.isTraining = consent.CheckOpensRounds(head.study, head.study.GetLastRound().GetEndTimeMs()) == nil
+	return head, err
+}
+
+func (t clusterTarget) runQuery(head studyHead, requested *fedfencev1.Query) (ResultRecord, error) {
+	round, err := runQuery(t.ctx, t.cmd, t.exchange, head.study, requested)
+	if err != nil {
+		return ResultRecord{}, err
+	}
+	return fetchResultRecord(t.ctx, t.exchange, round, head.spec)
 }
 
 func findStudyHead(ctx context.Context, exchange *client.Client, nameOrID string) (studyHead, error) {
@@ -90,11 +97,15 @@ func findStudyHead(ctx context.Context, exchange *client.Client, nameOrID string
 	if err != nil {
 		return studyHead{}, err
 	}
+	return newStudyHead(study, model)
+}
+
+func newStudyHead(study *fedfencev1.Study, model *tensor.Model) (studyHead, error) {
 	spec, err := train.ParseSpec(model)
 	if errors.Is(err, train.ErrNoSpec) {
 		err = nil
 	}
-	return studyHead{study, spec, model.Parameters, model.Metadata}, err
+	return studyHead{study: study, spec: spec, parameters: model.Parameters, metadata: model.Metadata}, err
 }
 
 // runQuery returns the published round of a new query.

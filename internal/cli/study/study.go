@@ -21,9 +21,10 @@ import (
 
 func NewStudyCommand() *cobra.Command {
 	cmd := command.NewGroupCommand("study", "Create, review, inspect and manage studies",
-		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
+		newStudySimulateCommand(), newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
 		newStudyApproveCommand(), newStudyRejectCommand(), newStudySuspendCommand(), newStudyReinstateCommand(),
-		newStudyStatisticsCommand(), newStudyEvaluateCommand(), newStudyResultsCommand(),
+		newStatisticsQuery().buildClusterCommand(), newEvaluateQuery().buildClusterCommand(),
+		newCoefficientsQuery().buildClusterCommand(), newSurvivalQuery().buildClusterCommand(), newStudyResultsCommand(),
 		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(),
 		newStudyRollbackCommand(), newStudyExcludeCommand(), newStudyDashboardCommand())
 	command.AddCredentialFlag(cmd, pki.RoleResearcher)
@@ -86,11 +87,12 @@ type ReviewRecord struct {
 }
 
 type fedAdamRecord struct {
-	LearningRate  float64 `json:"learning_rate"`
-	Beta1         float64 `json:"beta1"`
-	Beta2         float64 `json:"beta2"`
-	Tau           float64 `json:"tau"`
-	DecayVersions uint32  `json:"decay_versions"`
+	LearningRate   float64 `json:"learning_rate"`
+	Beta1          float64 `json:"beta1"`
+	Beta2          float64 `json:"beta2"`
+	Tau            float64 `json:"tau"`
+	DecayVersions  uint32  `json:"decay_versions"`
+	DampsReversals bool    `json:"damps_reversals,omitempty"`
 }
 
 func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
@@ -116,7 +118,7 @@ func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
 	record.ServerOptimizer, record.CountsWithheld = tensor.FedAvgName, study.GetCountsWithheld()
 	if adam := config.GetFedAdam(); adam != nil {
 		record.ServerOptimizer = tensor.FedAdamName
-		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau(), adam.GetDecayVersions()}
+		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau(), adam.GetDecayVersions(), adam.GetDampsReversals()}
 	}
 	if study.GetLastRound() != nil {
 		record.LastRound = new(newRoundRecord(study.GetLastRound()))
@@ -196,6 +198,9 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	fmt.Fprintf(writer, "Optimizer:\t%s", s.ServerOptimizer)
 	if adam := s.FedAdam; adam != nil {
 		fmt.Fprintf(writer, ", learning rate %v, beta1 %v, beta2 %v, tau %v", adam.LearningRate, adam.Beta1, adam.Beta2, adam.Tau)
+		if adam.DampsReversals {
+			fmt.Fprint(writer, ", damping reversals")
+		}
 		if adam.DecayVersions > 0 {
 			fmt.Fprintf(writer, ", decay over %d versions", adam.DecayVersions)
 		}
@@ -245,19 +250,22 @@ func formatContributors(count uint64, estimate *query.Estimate) string {
 }
 
 type roundRecord struct {
-	Number        uint64           `json:"number"`
-	State         string           `json:"state"`
-	TermsVersion  uint32           `json:"terms_version"`
-	ParentVersion uint64           `json:"parent_version"`
-	OpenPosition  uint64           `json:"open_position"`
-	OpenTimeMs    int64            `json:"open_time_ms"`
-	CloseTimeMs   int64            `json:"close_time_ms"`
-	EndPosition   uint64           `json:"end_position"`
-	EndTimeMs     int64            `json:"end_time_ms"`
-	SelectedCount uint32           `json:"selected_count"`
-	AcceptedCount uint32           `json:"accepted_count"`
-	ExcludedCount uint32           `json:"excluded_count"`
-	AbortReason   command.UserText `json:"abort_reason"`
+	Number             uint64           `json:"number"`
+	State              string           `json:"state"`
+	TermsVersion       uint32           `json:"terms_version"`
+	ParentVersion      uint64           `json:"parent_version"`
+	OpenPosition       uint64           `json:"open_position"`
+	OpenTimeMs         int64            `json:"open_time_ms"`
+	CloseTimeMs        int64            `json:"close_time_ms"`
+	EndPosition        uint64           `json:"end_position"`
+	EndTimeMs          int64            `json:"end_time_ms"`
+	SelectedCount      uint32           `json:"selected_count"`
+	AcceptedCount      uint32           `json:"accepted_count"`
+	ExcludedCount      uint32           `json:"excluded_count"`
+	LostCount          uint32           `json:"lost_count"`
+	AcceptedAloneCount uint32           `json:"accepted_alone_count"`
+	LostShares         []string         `json:"lost_shares"`
+	AbortReason        command.UserText `json:"abort_reason"`
 	// Kind is training, statistics or evaluation.
 	Kind                string          `json:"kind"`
 	ClippedShare        *query.Estimate `json:"clipped_share"`
@@ -271,6 +279,7 @@ func newRoundRecord(round *fedfencev1.Round) roundRecord {
 		ParentVersion: round.GetParentVersion(), OpenPosition: round.GetOpenPosition(), OpenTimeMs: round.GetOpenTimeMs(),
 		CloseTimeMs: round.GetCloseTimeMs(), EndPosition: round.GetEndPosition(), EndTimeMs: round.GetEndTimeMs(),
 		SelectedCount: counts.GetSelected(), AcceptedCount: counts.GetAccepted(), ExcludedCount: counts.GetExcluded(),
+		LostCount: counts.GetLost(), AcceptedAloneCount: counts.GetAcceptedAlone(), LostShares: append([]string{}, counts.GetLostShares()...),
 		AbortReason: command.UserText(round.GetAbortReason()), ClippedShare: convertShare(round.GetClippedShare()),
 		Kind: cmp.Or(query.FormatKind(round.GetQuery().GetKind()), "training"), ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/cli/display"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/training/studyfile"
 )
@@ -19,7 +20,7 @@ func newStudyCreateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "create STUDY.yaml",
 		Short: "Create a study from its terms, schedule and initial model",
-		Long: `Create a study from a file like this one. docs/study-files.md lists all keys.
+		Long: `Create a study from a file like this one. docs/reference/study-files.md lists all keys.
 The study is private by default, and patients see it once a reviewer approves it.
 
   name: rare-arrhythmia
@@ -56,6 +57,13 @@ func createStudy(cmd *cobra.Command, path string) error {
 	}
 	study, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (*fedfencev1.Study, error) {
 		if err := checkUtility(ctx, exchange, request.GetTerms(), request.GetConfig(), request.GetInitialModel()); err != nil {
+			return nil, err
+		}
+		info, err := exchange.GetClusterInfo(ctx)
+		if err == nil && info.GetClusterVersion() < statemachine.ArchiveClusterVersion {
+			err = file.ConvertToClusterVersion3(request)
+		}
+		if err != nil {
 			return nil, err
 		}
 		return exchange.CreateStudy(ctx, request)

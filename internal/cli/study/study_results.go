@@ -15,7 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// ResultRecord is the output of study statistics and study evaluate, and an element of that of study results.
+// ResultRecord is the output of a query's command, and an element of that of study results.
 type ResultRecord struct {
 	StudyID uint32 `json:"study_id"`
 	Round   uint64 `json:"round"`
@@ -31,7 +31,7 @@ type ResultRecord struct {
 func newStudyResultsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "results STUDY",
-		Short: "Show all statistics and evaluations of a study",
+		Short: "Show the results of all queries of a study",
 		Args:  command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			records, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) ([]ResultRecord, error) {
@@ -91,11 +91,15 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 func (r ResultRecord) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Version %d: %s on %s devices, pinned at position %d.\n",
 		r.Version, query.FormatKind(r.Kind), formatContributors(r.ContributorCount, r.ContributorEstimate), r.PinnedPosition)
+	r.printFigures(writer)
+}
+
+func (r ResultRecord) printFigures(writer io.Writer) {
 	for _, note := range r.ListResultNotes(&r.Report) {
 		fmt.Fprintln(writer, note)
 	}
 	fmt.Fprintln(writer)
-	for _, estimate := range r.ListEstimates() {
-		fmt.Fprintf(writer, "%s\t%s\n", command.UserText(estimate.Name), estimate.Estimate)
+	for _, row := range r.ListRows() {
+		fmt.Fprintf(writer, "%s\t%s\n", command.UserText(row[0]), row[1])
 	}
 }

@@ -115,19 +115,27 @@ func (s StudyHistoryRecord) printText(writer io.Writer, language string) {
 	if s.Rounds == nil {
 		return
 	}
-	countHeadings := "SELECTED\tACCEPTED\tEXCLUDED"
+	countHeadings := "SELECTED\tACCEPTED\tEXCLUDED\tLOST\tALONE"
 	if s.CountsWithheld {
 		countHeadings = "CONTRIBUTORS"
 	}
 	fmt.Fprintf(writer, "\nROUND\tDEADLINE\t%s\tKIND\tCLIPPED\tRESULT\n", countHeadings)
 	for _, round := range s.Rounds {
-		counts := fmt.Sprintf("%d\t%d\t%d", round.SelectedCount, round.AcceptedCount, round.ExcludedCount)
+		counts := fmt.Sprintf("%d\t%d\t%d\t%s\t%d", round.SelectedCount, round.AcceptedCount, round.ExcludedCount, round.formatLoss(), round.AcceptedAloneCount)
 		if s.CountsWithheld {
 			counts = round.ContributorEstimate.String()
 		} else if round.EndPosition == 0 {
-			counts = "-\t-\t-"
+			counts = "-\t-\t-\t-\t-"
 		}
 		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%s\n",
 			round.Number, command.FormatTime(round.CloseTimeMs), counts, round.Kind, formatShare(round.ClippedShare), round.formatState())
 	}
+}
+
+func (r roundRecord) formatLoss() string {
+	text := fmt.Sprint(r.LostCount)
+	for _, name := range r.LostShares {
+		text += " + share of " + name
+	}
+	return text
 }

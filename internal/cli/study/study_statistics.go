@@ -26,7 +26,7 @@ type statisticsFlags struct {
 	standardizes bool
 }
 
-func newStudyStatisticsCommand() *cobra.Command {
+func newStatisticsQuery() queryCommand {
 	var flags statisticsFlags
 	cmd := &cobra.Command{
 		Use:   "statistics STUDY",
@@ -38,13 +38,13 @@ func newStudyStatisticsCommand() *cobra.Command {
 		"a column of the terms, as `NAME`=MIN:MAX, NAME=CATEGORY,..., or for a built-in model NAME (repeatable; default: all of a built-in model)")
 	cmd.Flags().IntVar(&flags.binCount, "bins", 5, "`number` of bins for each numeric column; 0 lowers the noise of the rest")
 	cmd.Flags().BoolVar(&flags.standardizes, "standardize", false, "give the means and deviations to the devices, for all later rounds")
-	return addQueryAction(cmd, flags.buildQuery)
+	return newQueryCommand(cmd, flags.planQuery).addBasicFlag()
 }
 
-func (f *statisticsFlags) buildQuery(head studyHead, options queryOptions) (*fedfencev1.Query, error) {
+func (f *statisticsFlags) planQuery(head studyHead, options queryOptions) (queryPlan, error) {
 	columns, err := f.listColumns(head.spec)
 	if err != nil {
-		return nil, err
+		return queryPlan{}, err
 	}
 	for i, column := range columns {
 		if len(column.Categories) == 0 {
@@ -53,23 +53,11 @@ func (f *statisticsFlags) buildQuery(head studyHead, options queryOptions) (*fed
 	}
 	if f.standardizes {
 		if err := checkStandardizedColumns(head.metadata, columns); err != nil {
-			return nil, err
+			return queryPlan{}, err
 		}
 	}
 	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic}
-	terms, err := client.ParseStudyTerms(head.study)
-	if err != nil {
-		return nil, err
-	}
-	if err := statistics.CheckSignedColumns(terms); err != nil {
-		return nil, err
-	}
-	requested, err := query.EncodeDefinition(statistics)
-	if err != nil {
-		return nil, err
-	}
-	requested.Persistent = f.standardizes
-	return requested, nil
+	return queryPlan{definition: statistics, assumptions: planEvaluation(head, nil).GetAssumptions(), isPersistent: f.standardizes}, nil
 }
 
 func (f *statisticsFlags) listColumns(spec *train.Spec) ([]query.Column, error) {
@@ -77,21 +65,21 @@ func (f *statisticsFlags) listColumns(spec *train.Spec) ([]query.Column, error) 
 	case spec != nil && spec.Preset != "" && f.standardizes:
 		return nil, fmt.Errorf("the preset %s has its own scales: remove --standardize", spec.Preset)
 	case len(f.columns) > 0:
-		return command.ParseValues(f.columns, func(text string) (query.Column, error) { return parseColumn(text, spec) })
+		return command.ParseValues(f.columns, func(text string) (query.Column, error) { return parseColumn("--column", text, spec) })
 	case spec == nil:
 		return nil, errors.New("--column is required, because the model is not built in")
 	}
 	return spec.ListStatisticsColumns(), nil
 }
 
-func parseColumn(text string, spec *train.Spec) (query.Column, error) {
+func parseColumn(flagName, text string, spec *train.Spec) (query.Column, error) {
 	name, values, hasValues := strings.Cut(text, "=")
 	column := query.Column{Name: cells.CleanText(name)}
 	if spec != nil {
 		modelColumns := spec.ListStatisticsColumns()
 		index := slices.IndexFunc(modelColumns, func(other query.Column) bool { return other.Name == column.Name })
 		if index < 0 {
-			return column, fmt.Errorf("--column names %q, which the model does not read", name)
+			return column, fmt.Errorf("%s names %q, which the model does not read", flagName, name)
 		} else if !hasValues {
 			return modelColumns[index], nil
 		}
@@ -101,7 +89,7 @@ func parseColumn(text string, spec *train.Spec) (query.Column, error) {
 			return column, spec.CheckNumericColumn(column.Name)
 		}
 	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), cells.CleanText); len(column.Categories) < 2 {
-		return column, fmt.Errorf("--column is %q, expected a range such as age=20:90, or categories such as sex=F,M", text)
+		return column, fmt.Errorf("%s is %q, expected a range such as age=20:90, or categories such as sex=F,M", flagName, text)
 	} else if spec != nil {
 		return column, spec.CheckCategories(column.Name, column.Categories)
 	}

@@ -30,13 +30,14 @@ func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Forma
 // DiagnosePublicStudy returns the part of a study's progress that needs no reader's credential.
 func DiagnosePublicStudy(described *fedfencev1.GetStudyResponse) *fedfencev1.GetRoundProgressResponse {
 	progress := &fedfencev1.GetRoundProgressResponse{Study: described.GetStudy(), TimeMs: described.GetCluster().GetTimeMs()}
-	progress.Diagnostics = DiagnoseStudy(progress, nil)
+	progress.Diagnostics = DiagnoseStudy(progress, nil, 0)
 	return progress
 }
 
 // DiagnoseStudy returns every condition that affects a study's progress, the blocking ones first.
 // endedRound is the last round that ended, or nil. Both must hold only what the reader may see, because messages quote them.
-func DiagnoseStudy(progress *fedfencev1.GetRoundProgressResponse, endedRound *fedfencev1.Round) []*fedfencev1.Diagnostic {
+// abortedCount is the number of consecutive aborted rounds through endedRound.
+func DiagnoseStudy(progress *fedfencev1.GetRoundProgressResponse, endedRound *fedfencev1.Round, abortedCount uint64) []*fedfencev1.Diagnostic {
 	var d diagnostics
 	study := progress.GetStudy()
 	if study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
@@ -48,9 +49,10 @@ func DiagnoseStudy(progress *fedfencev1.GetRoundProgressResponse, endedRound *fe
 	if progress.GetMandates() != nil {
 		d.checkServers(progress)
 		d.checkPatients(progress, endedRound)
+		d.checkDevices(progress.GetDeviceCounts())
 	}
 	d.checkLastRound(study, progress.GetTimeMs())
-	d.checkEndedRound(endedRound)
+	d.checkEndedRound(endedRound, abortedCount)
 	var blocking, warnings diagnostics
 	for _, diagnostic := range d {
 		if diagnostic.GetBlocking() {
@@ -87,10 +89,14 @@ func (d *diagnostics) checkLimits(study *fedfencev1.Study, timeMs int64) {
 	isTraining := study.GetPendingQuery() == nil
 	if isTraining && study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED {
 		d.addBlocking("paused", "The study is paused. 'fedfence study resume' continues it.")
+		if study.GetUsefulShare().GetPausesStudy() {
+			d.addBlocking("mostly_zeros", "The exchange paused the study because most updates are zeros, which spend patients' privacy budgets on nothing. "+
+				"A device uploads zeros if its training fails or is too slow, or if it has no labeled training row. Check the devices' code against the model before you resume.")
+		}
 	} else if timeMs < study.GetStartTimeMs() {
 		d.addBlocking("start_time", "No round opens before %s.", formatTime(study.GetStartTimeMs()))
 	}
-	if limit := consent.GetApprovedConfig(study).GetVersionLimit(); isTraining && limit != 0 && study.GetHeadVersion() >= limit {
+	if limit := consent.GetApprovedConfig(study).GetVersionLimit(); isTraining && limit != 0 && consent.CountVersions(study) >= limit {
 		d.addBlocking("version_limit", "The study has reached its version limit of %d. Amend schedule.version_limit to continue.", limit)
 	}
 	if isTraining && study.GetPrivacyBudgetsSpent() {
@@ -121,12 +127,15 @@ func (d *diagnostics) checkServers(progress *fedfencev1.GetRoundProgressResponse
 
 func (d *diagnostics) checkPatients(progress *fedfencev1.GetRoundProgressResponse, endedRound *fedfencev1.Round) {
 	study, counts := progress.GetStudy(), progress.GetMandates()
-	minimum, lacksContributors := study.GetConfig().GetMinContributorCount(), consent.HasTooFewContributors(endedRound.GetAbortReason())
+	minimum, lacksContributors := consent.GetSufficientCount(study), consent.HasTooFewContributors(endedRound.GetAbortReason())
 	if progress.GetFollowsRestore() && counts.GetTotal() > 0 && counts.GetCovering() < minimum {
 		d.addBlocking("restored", "The ledger was restored from a backup, which suspended every mandate. Patients contribute again once they sign again.")
 	}
 	switch {
 	case !consent.IsPublic(study), study.GetPrivacyBudgetsSpent() && study.GetPendingQuery() == nil:
+	case study.GetConfig().GetCohortSize() < minimum && minimum > study.GetConfig().GetMinContributorCount():
+		d.addBlocking("cohort_too_small", "The cohort size is %d, and with eligibility criteria a version needs up to %d contributors. Amend cohort_size.",
+			study.GetConfig().GetCohortSize(), minimum)
 	case study.GetCountsWithheld() && counts.GetTotal() < minimum:
 		d.addBlocking("too_few_patients", "Too few patients have signed: %d, and a version needs %d eligible ones.", counts.GetTotal(), minimum)
 	case study.GetCountsWithheld():
@@ -153,7 +162,7 @@ func (d *diagnostics) checkPatients(progress *fedfencev1.GetRoundProgressRespons
 // listPatientCauses names why mandates may not cover the study, from public values only.
 func listPatientCauses(study *fedfencev1.Study) string {
 	causes := []string{"have no active mandate"}
-	if limits := consent.GetPrivacy(study.GetTerms()); !limits.AllowsContribution(study.GetHeadVersion() * limits.Charge) {
+	if limits := consent.GetPrivacy(study.GetTerms()); !limits.AllowsContribution(study.GetLostCharge() + consent.CountVersions(study)*limits.Charge) {
 		causes = slices.Insert(causes, 0, "have spent their privacy budgets")
 	}
 	if study.GetTerms().GetVersion() > 1 {
@@ -176,13 +185,16 @@ func (d *diagnostics) checkLastRound(study *fedfencev1.Study, timeMs int64) {
 	}
 }
 
-func (d *diagnostics) checkEndedRound(round *fedfencev1.Round) {
+func (d *diagnostics) checkEndedRound(round *fedfencev1.Round, abortedCount uint64) {
 	if round.GetState() != fedfencev1.RoundState_ROUND_STATE_ABORTED {
 		return
 	}
 	var detail string
 	if counts := round.GetCounts(); counts != nil {
 		detail = fmt.Sprintf(" Devices selected: %d. Updates accepted: %d.", counts.GetSelected(), counts.GetAccepted())
+	}
+	if abortedCount > 1 {
+		detail += fmt.Sprintf(" Rounds aborted in a row: %d. They cost no budget, and continue until you pause the study.", abortedCount)
 	}
 	d.addWarning("round_aborted", "Round %d was aborted: %s.%s", round.GetNumber(), round.GetAbortReason(), detail)
 }

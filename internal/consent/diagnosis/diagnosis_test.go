@@ -32,6 +32,7 @@ func TestEveryConditionHasItsDiagnostic(t *testing.T) {
 		"too_few_devices! round_aborted": func(p *progress) {
 			p.Study.LastRound = &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_ABORTED, AbortReason: "0 contributors, below the minimum of 20"}
 		},
+		"cohort_too_small!":                    func(p *progress) { p.Study.LastRound.EstimatesCount, p.Study.Config.CohortSize = true, 39 },
 		"reduced_capacity":                     func(p *progress) { p.CohortCapacity = 60 },
 		"too_few_patients! signature_required": func(p *progress) { p.Mandates.Covering, p.Mandates.SignatureRequired = 19, 1 },
 		"privacy_budget":                       func(p *progress) { p.Mandates.BudgetExhausted = 1 },
@@ -45,7 +46,7 @@ func TestEveryConditionHasItsDiagnostic(t *testing.T) {
 		}}
 		change(p)
 		var codes []string
-		for _, diagnostic := range DiagnoseStudy(p, p.GetStudy().GetLastRound()) {
+		for _, diagnostic := range DiagnoseStudy(p, p.GetStudy().GetLastRound(), 1) {
 			codes = append(codes, diagnostic.GetCode()+map[bool]string{true: "!"}[diagnostic.GetBlocking()])
 		}
 		require.Equal(t, expected, strings.Join(codes, " "))

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxNoiseRatio is the largest Plan.ComputeNoiseRatio at which models still
-// train. journal/private-training.md has its calibration.
+// train. journal/decisions/private-training.md has its calibration.
 const MaxNoiseRatio = 1.5
 
 // Plan holds the settings of a study that decide how much noise its versions have.

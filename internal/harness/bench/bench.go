@@ -28,6 +28,8 @@ type Options struct {
 	ServerCores int
 	// GatewayCount is the number of gateways beside the workload's servers.
 	GatewayCount int
+	// ArchivePath, unless empty, is the directory of the log archive, or the file that names its bucket.
+	ArchivePath string
 	// ShardCount is the number of generator processes. 0 selects as many as the open file limit requires.
 	ShardCount int
 	// LinkDelay is added to each direction of every link between servers.
@@ -109,6 +111,8 @@ func (l *localRun) applyDefaults() (err error) {
 		return fmt.Errorf("--link-delay is %v, expected at least 0, and 0 with --floor", l.LinkDelay)
 	case l.GatewayCount < 0 || (l.Floor && l.GatewayCount > 0):
 		return fmt.Errorf("--gateways is %d, expected at least 0, and 0 with --floor", l.GatewayCount)
+	case l.GatewayCount > 0 && len(l.run.Workload.Sites) > 0:
+		return fmt.Errorf("--gateways is %d, but the workload has sites: set their gateway_count instead", l.GatewayCount)
 	case l.ShardCount < 0:
 		return fmt.Errorf("--shard-count is %d, expected at least 0", l.ShardCount)
 	case l.Floor && (l.ProfileDirectory != "" || l.HistoryPath != "" || len(l.LedgerArguments)+len(l.AggregatorArguments) > 0):

@@ -98,13 +98,15 @@ func TestFailedRunKeepsItsHistoryAndLogs(t *testing.T) {
 	t.Setenv("TMPDIR", directory)
 	w, err := workload.LoadFile("testdata/mobile.json")
 	require.NoError(t, err)
-	w.DurationSeconds = 1 // No round closes.
+	// No round closes, even if a loaded machine delays the pause of the study after the timed phase.
+	w.DurationSeconds, w.StudyGroups[0].RoundSeconds = 1, 600
 	path := filepath.Join(directory, "workload.json")
 	require.NoError(t, jsonfile.WriteValue(path, w, 0o600))
 	failure := runCommand(t.Context(), binary, "bench", path)
+	require.ErrorContains(t, failure, "published no version")
 	histories, err := filepath.Glob(filepath.Join(directory, "*", "*.history"))
 	require.NoError(t, err)
-	require.Len(t, histories, 2)
+	require.Len(t, histories, 2, "%v", failure)
 	require.ErrorContains(t, failure, filepath.Dir(histories[0]))
 	require.FileExists(t, filepath.Join(filepath.Dir(histories[0]), "ledger-0.log"))
 	require.ErrorContains(t, runBench(t, append([]string{"check"}, histories...)), "published no version")

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
@@ -112,13 +114,18 @@ func pauseStudies(ctx context.Context, run *config.Run) ([]uint32, error) {
 		return nil, err
 	}
 	var studyIDs []uint32
+	var calls errgroup.Group
+	calls.SetLimit(setup.MaxStudyCallCount)
 	for _, study := range studies {
 		studyIDs = append(studyIDs, study.ID)
-		if _, err := researcher.SetStudyState(ctx, study.ID, fedfencev1.StudyState_STUDY_STATE_PAUSED, 0); err != nil {
-			return nil, fmt.Errorf("pause study %d: %w", study.ID, err)
-		}
+		calls.Go(func() error {
+			if _, err := researcher.SetStudyState(ctx, study.ID, fedfencev1.StudyState_STUDY_STATE_PAUSED, 0); err != nil {
+				return fmt.Errorf("pause study %d: %w", study.ID, err)
+			}
+			return nil
+		})
 	}
-	return studyIDs, nil
+	return studyIDs, calls.Wait()
 }
 
 // mergeHistory writes all files of h as a history of one file.

@@ -29,6 +29,8 @@ const (
 	// small share of the time that setup took, on any machine and at any size.
 	minStartDelay      = 1500 * time.Millisecond
 	setupPerStartDelay = 8
+	// startRoundTripCount covers the ledger calls with which generators list and start the studies.
+	startRoundTripCount = 10
 )
 
 func (l *localRun) runCluster(ctx context.Context) (err error) {
@@ -37,9 +39,10 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	startContext, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	servers, err := localcluster.StartNodes(startContext, localcluster.Options{
-		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount, GatewayCount: l.GatewayCount,
+		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount,
+		GatewayCount: l.GatewayCount + w.SumSites().GatewayCount, Topology: w.Topology,
 		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults) || l.LinkDelay > 0,
-		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments,
+		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments, ConfigureDirectory: l.configureArchive,
 	})
 	if err != nil {
 		return err
@@ -90,7 +93,8 @@ func (l *localRun) runWorkload(ctx context.Context, servers *localcluster.Cluste
 		return err
 	}
 	history.AdjustClock(clock.Offset) // The wall clock may have stepped during setup.
-	l.run.StartTimeMs = time.Now().Add(minStartDelay + setupDuration/setupPerStartDelay).UnixMilli()
+	startDelay := minStartDelay + setupDuration/setupPerStartDelay + startRoundTripCount*l.run.Workload.GetMaxSiteRoundTrip()
+	l.run.StartTimeMs = time.Now().Add(startDelay).UnixMilli()
 	slog.Info("starting the timed phase", "setup_duration", setupDuration.Round(time.Millisecond),
 		"duration_seconds", l.run.Workload.DurationSeconds, "shard_count", l.ShardCount)
 	if err := l.runTimedPhase(ctx, servers, injector, recorder); err != nil {
@@ -136,6 +140,11 @@ func (l *localRun) runTimedPhase(ctx context.Context, servers *localcluster.Clus
 	group.Go(func() error { return l.runGenerators(ctx, &injector.Uploads) })
 	group.Go(func() error { return injector.InjectFaults(ctx, phase, recorder) })
 	group.Go(func() error { return usage.RecordUsage(ctx, phase, servers.GetUsage, recorder) })
+	for _, link := range l.run.Workload.SiteLinks {
+		for i, senderSite := range link.Sites {
+			group.Go(func() error { return usage.RecordLinkUsage(ctx, phase, servers, senderSite, link.Sites[1-i], recorder) })
+		}
+	}
 	if l.ProfileDirectory != "" {
 		group.Go(func() error { return takeProfiles(ctx, servers, phase, l.ProfileDirectory) })
 	}

@@ -43,7 +43,7 @@ func estimateWriteConnections(w *workload.Workload) (connectionCount float64) {
 	const connectionsPerWrite, maxBurstSeconds = 3, 20
 	var outageSeconds workload.Seconds
 	for _, fault := range w.Faults {
-		if fault.Target == workload.TargetLedgerMajority || fault.Target == workload.TargetLedgerAll {
+		if w.RemovesMajority(fault.Target) {
 			outageSeconds = max(outageSeconds, fault.DurationSeconds)
 		}
 	}

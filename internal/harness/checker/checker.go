@@ -24,6 +24,8 @@
 //     min_cohort_fraction of min(cohort_size, supply). The minimum applies if that half ends in the timed phase.
 //  11. Every study publishes a version.
 //  12. No patient is in more of a study's versions than max_contributions.
+//  13. An eligible update that was acknowledged before its round closed is in that round's version, unless the round has
+//     none, or the faults of two aggregators, with their recovery windows, overlapped during it. This needs two aggregators.
 //
 // For supply, the checker draws ceil(1.25 * cohort_size / availability_fraction) patients from all who enrolled before
 // the round opened, and counts those who are online and covered a quarter into the round. It does not depend on whom
@@ -121,6 +123,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		for _, v := range s.listTrainedVersions() {
 			c.checkContributors(v.round)
 			c.checkPublisherHadMajority(v)
+			c.checkUpdateDurability(v)
 		}
 		if len(s.versions) == 1 {
 			c.addViolation(Progress, "study %d published no version", s.id)

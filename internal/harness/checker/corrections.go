@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -13,14 +14,18 @@ import (
 func (l *ledger) applyRollback(rollback *fedfencev1.Rollback) {
 	s := l.getStudy(rollback.GetStudyId())
 	source := s.getVersion(rollback.GetSourceVersion())
-	if source == nil || s.terms == nil || !bytes.Equal(source.modelHash, rollback.GetModelHash()) {
+	isSkipped := rollback.GetFollowsRestore() && isEmptyModel(rollback.GetModelHash())
+	if source == nil || s.terms == nil || !isSkipped && !bytes.Equal(source.modelHash, rollback.GetModelHash()) {
 		l.addViolation(VersionChain, "rollback at position %d lacks the model of version %d", l.getLastPosition(), rollback.GetSourceVersion())
 		return
 	}
 	l.abortOpenRound(s)
 	r := &round{study: s, terms: &terms{version: s.terms.version}, openTimeMs: l.timeMs, endPosition: l.getLastPosition(), endTimeMs: l.timeMs}
-	s.appendVersion(&version{round: r, modelHash: source.modelHash, manifest: roaring.New(), sourceVersion: &source.number})
+	s.appendVersion(&version{round: r, modelHash: rollback.GetModelHash(), manifest: roaring.New(), sourceVersion: &source.number})
 }
+
+// isEmptyModel reports whether hash is that of a version that a restore skipped.
+func isEmptyModel(hash []byte) bool { return bytes.Equal(hash, sha256.New().Sum(nil)) }
 
 // listTrainedVersions omits version 0 and rollbacks.
 func (s *study) listTrainedVersions() []*version {

@@ -10,8 +10,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// eligibilityMargin is how long before round close an eligible update is scheduled.
-const eligibilityMargin = 100 * time.Millisecond
+// getEligibilityMargin returns how long before round close an eligible update is scheduled.
+func (c *checker) getEligibilityMargin() time.Duration {
+	return 100*time.Millisecond + 4*c.run.MaxSiteRoundTrip
+}
 
 // deviceTraffic is what devices observed in one round. Bitmaps hold mandate indexes.
 type deviceTraffic struct {
@@ -20,6 +22,8 @@ type deviceTraffic struct {
 	// delivered are the valid updates that an aggregator accepted or may have accepted.
 	delivered, invalid roaring.Bitmap
 	eligible           roaring.Bitmap
+	// acknowledgedInTime are the updates that were certainly acknowledged before the round closed.
+	acknowledgedInTime roaring.Bitmap
 	// acceptedUncovered are accepted updates whose mandate did not cover the round at its end.
 	acceptedUncovered roaring.Bitmap
 }
@@ -91,8 +95,11 @@ func (c *checker) observeUpload(shard *history.Shard, upload *history.Upload) {
 		endTimeMs = c.ledger.timeMs
 	}
 	isCovered := c.ledger.findCoverageGap(r, upload.Mandate, r.endPosition, endTimeMs) == ""
-	if isCovered && !upload.IsResend && upload.Scheduled.Add(upload.LinkAllowance+eligibilityMargin) <= c.boundTimeAt(r, 1).Start {
+	if isCovered && !upload.IsResend && upload.Scheduled.Add(upload.LinkAllowance+c.getEligibilityMargin()) <= c.boundTimeAt(r, 1).Start {
 		r.eligible.Add(upload.Mandate)
+	}
+	if isAccepted && widenAttempt(shard, acceptance).End <= c.boundTimeAt(r, 1).Start {
+		r.acknowledgedInTime.Add(upload.Mandate)
 	}
 	if isAccepted && !isCovered {
 		r.acceptedUncovered.Add(upload.Mandate)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -67,10 +68,12 @@ func newCorrectBehavior() behavior {
 }
 
 type fixture struct {
-	t          *testing.T
-	cohortRule *history.CohortRule
-	events     []history.Event
-	records    []*fedfencev1.Record
+	aggregatorCount  int
+	t                *testing.T
+	cohortRule       *history.CohortRule
+	maxSiteRoundTrip time.Duration
+	events           []history.Event
+	records          []*fedfencev1.Record
 }
 
 func newRequest(server string, timeMs int64) history.Request {
@@ -245,7 +248,7 @@ func (f *fixture) removeEvent(event history.Event) {
 // checkEvents writes the events to a history file, and checks that file.
 func (f *fixture) checkEvents() *Result {
 	path := filepath.Join(f.t.TempDir(), "history")
-	recorder, err := history.CreateShard(path, history.Header{Seed: seed, ShardCount: 1, LedgerCount: len(replicaNames), CohortRule: f.cohortRule})
+	recorder, err := history.CreateShard(path, history.Header{Seed: seed, ShardCount: 1, LedgerCount: len(replicaNames), AggregatorCount: f.aggregatorCount, CohortRule: f.cohortRule, MaxSiteRoundTrip: f.maxSiteRoundTrip})
 	require.NoError(f.t, err)
 	for _, event := range f.events {
 		recorder.RecordEvent(event)

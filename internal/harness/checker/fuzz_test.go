@@ -27,6 +27,14 @@ func FuzzParsePayload(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(grant)
 	f.Add(revocation)
+	for _, payload := range []protocol.Payload{
+		&protocol.NamedRevocation{StudyName: "heart"},
+		&protocol.Grant{Validity: protocol.Validity{KeyPosition: 1, ClusterVersion: 4, ExpiryMs: 2}, Study: 1, Scope: scope, ExpiryMs: 1, DeviceKeys: []protocol.PublicKey{key.PublicKey()}},
+	} {
+		data, err := payload.Marshal()
+		require.NoError(f, err)
+		f.Add(data)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table := &scopeTable{indexes: make(map[string]uint32)}
 		table.parseGrant(grant)
@@ -39,6 +47,9 @@ func FuzzParsePayload(f *testing.F) {
 			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study, expected.PreviousPosition, expected.TermsHash, uint64(expected.ExpiryMs)},
 				[]any{actualGrant.patient, actualGrant.keyGeneration, actualGrant.study, actualGrant.previousPosition, actualGrant.termsHash, actualGrant.expiryMs})
 			require.True(t, proto.Equal(consent.ConvertScopeToProto(expected.Scope), table.scopes[actualGrant.scopeIndex]))
+		case *protocol.NamedRevocation:
+			require.True(t, isRevocation && !isGrant)
+			require.Equal(t, expected.StudyName, actualRevocation.studyName)
 		case *protocol.Revocation:
 			require.True(t, isRevocation && !isGrant)
 			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study},

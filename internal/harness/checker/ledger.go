@@ -164,6 +164,9 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 		l.addViolation(WriteOrder, "grant at position %d is malformed, or names an unknown patient, key generation or study", at)
 		return
 	}
+	if grant.writeExpiryMs != 0 && (l.timeMs >= int64(grant.writeExpiryMs) || grant.keyPosition >= uint64(at)) {
+		l.addViolation(WriteOrder, "grant at position %d and time %d has write expiry %d and key position %d", at, l.timeMs, grant.writeExpiryMs, grant.keyPosition)
+	}
 	var latest position
 	for candidate, e := range l.iterateEntriesBackward(signer.lastPosition) {
 		if e.study == s.id || e.study == protocol.AllStudies {
@@ -191,6 +194,11 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 func (l *ledger) applyRevocation(record *fedfencev1.Record, data []byte) {
 	at := l.getLastPosition()
 	revocation, ok := parseRevocation(data)
+	if revocation.studyName != "" {
+		revocation.study = record.GetRevokedStudyId()
+		named := l.getStudy(revocation.study)
+		ok = ok && named != nil && named.name == revocation.studyName
+	}
 	signer, isEnrolled := l.patients[revocation.patient]
 	if !ok || !isEnrolled || revocation.keyGeneration != signer.keyGeneration {
 		l.addViolation(WriteOrder, "revocation at position %d is malformed, or names an unknown patient or key generation", at)

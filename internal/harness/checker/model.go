@@ -65,7 +65,7 @@ func (m *model) hasValue(coordinate int, expected float64) bool {
 }
 
 // isOptimizerStep reports whether one coordinate of child, with its optimizer
-// state, follows from parent and the mean update by the formulas of docs/training.md.
+// state, follows from parent and the mean update by the formulas of docs/reference/training.md.
 func (r *round) isOptimizerStep(parent, child *model, coordinate int, mean float64) bool {
 	s, adam := r.study, r.config.GetFedAdam()
 	if adam == nil {
@@ -76,9 +76,13 @@ func (r *round) isOptimizerStep(parent, child *model, coordinate int, mean float
 	if count := adam.GetDecayVersions(); count > 0 {
 		learningRate *= max(1-float64(parent.version)/float64(count), 0.1)
 	}
-	change := float64(learningRate*child.getValue(first)) / (math.Sqrt(child.getValue(second)) + adam.GetTau())
+	increment, divisor := float64((1-adam.GetBeta2())*float64(mean*mean)), math.Sqrt(child.getValue(second))+adam.GetTau()
+	if adam.GetDampsReversals() {
+		increment, divisor = max(0, float64(-mean*parent.getValue(first))), max(divisor, math.Abs(child.getValue(first)))
+	}
+	change := float64(learningRate*child.getValue(first)) / divisor
 	return child.hasValue(first, float64(adam.GetBeta1()*parent.getValue(first))+float64((1-adam.GetBeta1())*mean)) &&
-		child.hasValue(second, float64(adam.GetBeta2()*parent.getValue(second))+float64((1-adam.GetBeta2())*float64(mean*mean))) &&
+		child.hasValue(second, float64(adam.GetBeta2()*parent.getValue(second))+increment) &&
 		child.hasValue(coordinate, parent.getValue(coordinate)+change)
 }
 

@@ -16,12 +16,16 @@ type consentPayload struct {
 	patient       protocol.PatientID
 	keyGeneration uint32
 	study         uint32
+	// studyName replaces study in revocation format 2.
+	studyName string
 	// The remaining fields are set for a grant.
 	previousPosition uint64
 	// termsHash is zero in grant format 1.
 	termsHash  protocol.Hash
 	scopeIndex uint32
 	expiryMs   uint64
+	// keyPosition and writeExpiryMs are 0 below grant format 3.
+	keyPosition, writeExpiryMs uint64
 }
 
 // computeFingerprint shortens a write ID. Fingerprints are compared at one
@@ -35,16 +39,23 @@ func readString(in *cryptobyte.String, out *string) bool {
 	return ok
 }
 
-func readHeader(in *cryptobyte.String, expectedTag string, payload *consentPayload) bool {
+// readHeader returns the domain tag, or "" for a truncated header.
+func readHeader(in *cryptobyte.String, payload *consentPayload) (tag string) {
 	const nonceSize = 16
-	var tag cryptobyte.String
-	return in.ReadUint8LengthPrefixed(&tag) && string(tag) == expectedTag && in.CopyBytes(payload.cluster[:]) && in.Skip(nonceSize) &&
-		in.CopyBytes(payload.patient[:]) && in.ReadUint32(&payload.keyGeneration) && in.ReadUint32(&payload.study)
+	if readString(in, &tag) && in.CopyBytes(payload.cluster[:]) && in.Skip(nonceSize) && in.CopyBytes(payload.patient[:]) && in.ReadUint32(&payload.keyGeneration) {
+		return tag
+	}
+	return ""
 }
 
 func parseRevocation(in cryptobyte.String) (payload consentPayload, ok bool) {
-	ok = readHeader(&in, "fedfence/revocation/1", &payload) && in.Empty()
-	return payload, ok
+	switch readHeader(&in, &payload) {
+	case "fedfence/revocation/1":
+		ok = in.ReadUint32(&payload.study)
+	case "fedfence/revocation/2":
+		ok = readString(&in, &payload.studyName)
+	}
+	return payload, ok && in.Empty()
 }
 
 // scopeTable interns scopes by their encoding, so that mandates share them and refer to them by index.
@@ -57,11 +68,17 @@ type scopeTable struct {
 
 // parseGrant ignores the device keys.
 func (t *scopeTable) parseGrant(in cryptobyte.String) (payload consentPayload, ok bool) {
-	start := in
-	if ok = readHeader(&in, "fedfence/grant/1", &payload) && in.ReadUint64(&payload.previousPosition); !ok {
-		in = start
-		ok = readHeader(&in, "fedfence/grant/2", &payload) && in.ReadUint64(&payload.previousPosition) && in.CopyBytes(payload.termsHash[:])
+	const clusterVersionSize = 4
+	termsHash := payload.termsHash[:]
+	switch readHeader(&in, &payload) {
+	case "fedfence/grant/1":
+		ok, termsHash = true, nil
+	case "fedfence/grant/2":
+		ok = true
+	case "fedfence/grant/3":
+		ok = in.ReadUint64(&payload.keyPosition) && in.Skip(clusterVersionSize) && in.ReadUint64(&payload.writeExpiryMs)
 	}
+	ok = ok && in.ReadUint32(&payload.study) && in.ReadUint64(&payload.previousPosition) && in.CopyBytes(termsHash)
 	ok = ok && t.readScope(&in, &payload.scopeIndex) && in.ReadUint64(&payload.expiryMs)
 	return payload, ok
 }

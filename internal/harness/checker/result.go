@@ -38,7 +38,7 @@ type Round struct {
 	ParameterCount   int
 	ContributorCount int
 	// EligibleCount is the number of well-formed updates that were scheduled at
-	// least 100 ms before Close, and whose mandate covered the round until it ended.
+	// least the eligibility margin before Close, and whose mandate covered the round until it ended.
 	EligibleCount         int
 	IncludedEligibleCount int
 	// ExcludedCount is the number of accepted updates that the version omits

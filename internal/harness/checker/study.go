@@ -18,7 +18,7 @@ type study struct {
 	// config is that of the next round. pendingConfig is nil unless an amendment changes it.
 	config, pendingConfig *fedfencev1.RoundConfig
 	parameterCount        int
-	title                 string
+	name, title           string
 	studyReview
 	epoch    uint64
 	mandates []mandate
@@ -189,7 +189,7 @@ func (l *ledger) applyCreateStudy(record *fedfencev1.Record, create *fedfencev1.
 	}
 	s := &study{
 		id: id, config: create.GetConfig(), parameterCount: int(create.GetParameterCount()),
-		title: create.GetTitle(),
+		name: create.GetName(), title: create.GetTitle(),
 	}
 	l.submitTerms(s, record, create.GetTerms())
 	s.appendVersion(&version{modelHash: create.GetModelHash(), manifest: roaring.New()})

@@ -83,6 +83,9 @@ func TestCriterionThatBecomesExactNeedsNewSignatures(t *testing.T) {
 		require.True(t, signed.keepsConsent(signed, false), text)
 		require.True(t, signed.keepsConsent(parseCriteria(labeled, criterion), true), text)
 		require.False(t, signed.keepsConsent(parseCriteria(labeled, criterion, protocol.NewCodeCriterion("dose")), true), text)
-		require.Equal(t, !isQuoted, signed.keepsConsent(parseCriteria(labeled, criterion.QuoteCode()), true), text)
+		if isQuoted {
+			criterion.Value = `"` + criterion.Value + `"`
+		}
+		require.Equal(t, !isQuoted, signed.keepsConsent(parseCriteria(labeled, criterion), true), text)
 	}
 }

@@ -145,6 +145,9 @@ func (c *checker) checkVersionEvidence(s *study) {
 	}
 	replicaCount := max(1, c.run.LedgerCount-len(lostReplicas))
 	for _, v := range s.versions {
+		if isEmptyModel(v.modelHash) {
+			continue
+		}
 		if len(v.versionServers) < replicaCount || len(v.modelServers) < replicaCount {
 			c.addViolation(VersionChain, "version %d of study %d was returned by replicas %v and its model by %v, expected %d replicas",
 				v.number, s.id, v.versionServers, v.modelServers, replicaCount)

@@ -39,6 +39,9 @@ const (
 	Progress
 	// ContributionLimit: no patient is in more of a study's versions than max_contributions.
 	ContributionLimit
+	// UpdateDurability: an eligible update that was acknowledged before its round closed is in
+	// that round's version, unless the faults of two aggregators overlapped during the round.
+	UpdateDurability
 )
 
 // MaxViolationCount is the number of violations that a Result describes.
@@ -62,7 +65,7 @@ func (v Violation) MarshalText() ([]byte, error) { return []byte(v.String()), ni
 // invariant. It is not safe for concurrent use.
 type violationLog struct {
 	violationCount int
-	byInvariant    [ContributionLimit + 1][]Violation
+	byInvariant    [UpdateDurability + 1][]Violation
 }
 
 func (l *violationLog) addViolation(invariant Invariant, format string, args ...any) {

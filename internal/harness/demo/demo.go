@@ -168,7 +168,7 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 	d.printProgress("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
 	d.recorder, err = history.CreateShard(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
-		LedgerCount: serverCount, RecoveryBound: recoveryBound, RecordedUpdates: true,
+		LedgerCount: serverCount, AggregatorCount: serverCount, RecoveryBound: recoveryBound, RecordedUpdates: true,
 		// Devices and servers share this machine's cores, so how full a cohort gets measures only the machine's speed.
 		CohortRule: &history.CohortRule{MinFraction: 0, AvailabilityFraction: 1},
 	})

@@ -27,7 +27,7 @@ const (
 	// A patient's two budgets add up to less than privacy.DefaultEpsilon.
 	mainEpsilon = 3.65
 	sideEpsilon = 1.45
-	// journal/private-training.md derives privateHiddenSize from the training table.
+	// journal/decisions/private-training.md derives privateHiddenSize from the training table.
 	privateHiddenSize = 32
 
 	// The main study selects every device up to maxCohortSize, which gets the most from their budgets.
@@ -160,7 +160,9 @@ func (d *demo) buildRequest(index int, plan studyPlan, memberCount int) (request
 				Spec: plan.spec, ClipNorm: plan.clipNorm, Charge: budget.Charge, CohortSize: config.GetCohortSize(), VersionCount: uint32(config.GetVersionLimit()),
 			}
 			plan.spec.LearningRate, config.FedAdam = defaults.ComputeLearningRate(), defaults.NewFedAdam()
-			config.FedAdam.Beta1 = plan.fedAdam.GetBeta1()
+			if config.FedAdam.Beta1 = plan.fedAdam.GetBeta1(); config.FedAdam.Beta1 > 0 {
+				config.FedAdam.DampsReversals = false
+			}
 		}
 	}
 	request = &fedfencev1.CreateStudyRequest{Name: plan.name, Config: config, Paused: true}

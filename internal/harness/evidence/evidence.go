@@ -146,7 +146,9 @@ func (c *collector) readVersion(ctx context.Context, replicaName string, studyID
 	if read.Version, err = c.auditor.GetVersion(ctx, studyID, number, client.OnlyAt(replicaName), StartRequest(&read.Request)); err != nil {
 		return err
 	}
-	c.recordReply(read)
+	if c.recordReply(read); read.Version.GetSkipped() {
+		return nil
+	}
 	response, err := c.auditor.GetModel(ctx, studyID, number, client.OnlyAt(replicaName))
 	if err != nil {
 		return err

@@ -28,8 +28,12 @@ type Header struct {
 	// FollowsClockSteps is set if the shard's clock was set to ledger time after the run's ClockSteps.
 	FollowsClockSteps bool `json:"follows_clock_steps,omitempty"`
 	LedgerCount       int  `json:"ledger_count"`
+	// AggregatorCount is 0 in the history of a release without mirrors.
+	AggregatorCount int `json:"aggregator_count,omitempty"`
 	// RecoveryBound is the workload's max_recovery_seconds.
 	RecoveryBound time.Duration `json:"recovery_bound_ns"`
+	// MaxSiteRoundTrip is the longest round trip of the workload's site_links.
+	MaxSiteRoundTrip time.Duration `json:"max_site_round_trip_ns,omitempty"`
 	// RecordedUpdates is set if uploads carry their values (Upload.AttachPayload).
 	// Otherwise every valid upload is a SeededUpdate.
 	RecordedUpdates bool `json:"recorded_updates"`
@@ -158,13 +162,17 @@ const (
 	ActionPartition = "partition"
 	ActionWipe      = "wipe"
 	ActionRollback  = "rollback"
+	ActionTerminate = "terminate"
 )
 
 // Fault is one injected fault.
 type Fault struct {
 	Action string
-	// Ledgers and Aggregators are the names of the affected servers.
+	// Ledgers and Aggregators are the names of the affected servers. Ledgers includes gateways.
+	// The partition of a site that has a majority of the replicas affects the servers of the other sites.
 	Ledgers, Aggregators []string
+	// Site is the name of the targeted site, if the target is a site.
+	Site string
 	// Scheduled is the workload's time for the fault, or 0. Only the recovery window begins then, so that
 	// the delay of the injection does not decide whether it covers a round that closes at that time.
 	Scheduled Time
@@ -181,6 +189,12 @@ type ServerUsage struct {
 	// CPUTime is user plus system time.
 	CPUTime      time.Duration
 	PeakRSSBytes uint64
+}
+
+// LinkUsage is the traffic between servers in one direction of a site link in the timed phase, TLS included.
+type LinkUsage struct {
+	SenderSite, ReceiverSite string
+	ByteCount                uint64
 }
 
 // GeneratorCounts are the totals of one generator.

@@ -8,7 +8,7 @@ package history
 const (
 	magic = "fedfence-history"
 	// FormatVersion is the version of the file format and of the seeded updates.
-	FormatVersion    = 4
+	FormatVersion    = 5
 	minFormatVersion = 2
 
 	blockPrefixSize = 9
@@ -21,7 +21,7 @@ const (
 type Section uint8
 
 const (
-	// RunSection holds Study, TimedPhase, Fault, ServerUsage, GeneratorCounts, NoiseSeed and ClockStep.
+	// RunSection holds Study, TimedPhase, Fault, ServerUsage, LinkUsage, GeneratorCounts, NoiseSeed and ClockStep.
 	RunSection Section = iota
 	// ControlSection holds ConsentWrite, VersionRead, Audit and RoundNotice.
 	ControlSection
@@ -55,6 +55,7 @@ const (
 	modelReadKind
 	noiseSeedKind
 	clockStepKind
+	linkUsageKind
 )
 
 var kinds = [...]struct {
@@ -76,6 +77,7 @@ var kinds = [...]struct {
 	modelReadKind:       {ModelSection, func() Event { return new(ModelRead) }},
 	noiseSeedKind:       {RunSection, func() Event { return new(NoiseSeed) }},
 	clockStepKind:       {RunSection, func() Event { return new(ClockStep) }},
+	linkUsageKind:       {RunSection, func() Event { return new(LinkUsage) }},
 }
 
 func (*Study) getKind() kind           { return studyKind }
@@ -93,6 +95,7 @@ func (*LedgerRecord) getKind() kind    { return ledgerRecordKind }
 func (*ModelRead) getKind() kind       { return modelReadKind }
 func (*NoiseSeed) getKind() kind       { return noiseSeedKind }
 func (*ClockStep) getKind() kind       { return clockStepKind }
+func (*LinkUsage) getKind() kind       { return linkUsageKind }
 
 func (c *codec) codeRequest(request *Request) {
 	c.codeTime(&request.Scheduled)
@@ -135,6 +138,15 @@ func (e *Fault) codeFields(c *codec) {
 	if c.formatVersion >= 4 {
 		c.codeTime(&e.Scheduled)
 	}
+	if c.formatVersion >= 5 {
+		c.codeString(&e.Site)
+	}
+}
+
+func (e *LinkUsage) codeFields(c *codec) {
+	c.codeString(&e.SenderSite)
+	c.codeString(&e.ReceiverSite)
+	codeInteger(c, &e.ByteCount)
 }
 
 func (e *ServerUsage) codeFields(c *codec) {

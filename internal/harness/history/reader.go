@@ -164,6 +164,15 @@ func (h *History) ScanEvents(section Section, visit func(*Shard, Event)) error {
 	return nil
 }
 
+// ScanFile is ScanEvents for one file, without the other shards of its run.
+func ScanFile(path string, section Section, visit func(*Shard, Event)) error {
+	shard, err := openShard(path)
+	if err != nil {
+		return fmt.Errorf("open history %s: %w", path, err)
+	}
+	return (&History{shards: []*Shard{shard}}).ScanEvents(section, visit)
+}
+
 type decodedBlock struct {
 	events []Event
 	err    error

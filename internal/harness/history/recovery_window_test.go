@@ -20,3 +20,11 @@ func TestRecoveryWindowBeginsAtTheScheduledTime(t *testing.T) {
 	run.Faults[0].Ledgers = []string{"ledger-0"}
 	require.Equal(t, Intervals{{100, Time(100).Add(time.Second)}, {200, Time(200).Add(time.Second)}}, run.ListRecoveryWindows())
 }
+
+func TestCrashOfASiteHasTheRecoveryWindowsOfASingleServer(t *testing.T) {
+	run := Run{Header: Header{RecoveryBound: time.Second}}
+	run.Faults = []Fault{{Action: ActionCrash, Site: "north", Ledgers: []string{"ledger-0"}, Aggregators: []string{"aggregator-0"}, Start: 100, End: 200}}
+	require.Equal(t, Intervals{{100, Time(100).Add(time.Second)}, {200, Time(200).Add(time.Second)}}, run.ListRecoveryWindows())
+	run.Faults[0].Action = ActionPartition
+	require.Equal(t, Intervals{{100, Time(200).Add(time.Second)}}, run.ListRecoveryWindows())
+}

@@ -37,6 +37,7 @@ type Run struct {
 	// Faults have End set to Never if they were not removed.
 	Faults     []Fault
 	Usage      []ServerUsage
+	LinkUsage  []LinkUsage
 	NoiseSeeds []NoiseSeed
 	ClockSteps ClockSteps
 	GeneratorCounts
@@ -60,6 +61,8 @@ func (h *History) ReadRun() (*Run, error) {
 			run.Faults = append(run.Faults, *event)
 		case *ServerUsage:
 			run.Usage = append(run.Usage, *event)
+		case *LinkUsage:
+			run.LinkUsage = append(run.LinkUsage, *event)
 		case *NoiseSeed:
 			run.NoiseSeeds = append(run.NoiseSeeds, *event)
 		case *ClockStep:
@@ -88,12 +91,12 @@ func (h *History) ReadRun() (*Run, error) {
 
 // ListRecoveryWindows returns the intervals in which latency is not checked. A
 // window runs from the start of a fault to RecoveryBound after its end. The
-// crash of a single server has one window from its start and one from its end.
+// crash of a single server or a site has one window from its start and one from its end.
 func (r *Run) ListRecoveryWindows() Intervals {
 	var windows Intervals
 	for _, fault := range r.Faults {
 		start := cmp.Or(fault.Scheduled, fault.Start)
-		if fault.Action == ActionCrash && len(fault.Ledgers)+len(fault.Aggregators) == 1 {
+		if fault.Action == ActionCrash && (fault.Site != "" || len(fault.Ledgers)+len(fault.Aggregators) == 1) {
 			windows = append(windows,
 				Interval{start, start.Add(r.RecoveryBound)}, Interval{fault.End, fault.End.Add(r.RecoveryBound)})
 		} else {

@@ -1,5 +1,5 @@
 // Package report computes a benchmark's figures from its history, and judges
-// them against the workload's expectations. docs/benchmarks.md defines those and the main keys.
+// them against the workload's expectations. docs/reference/benchmarks.md defines those and the main keys.
 // The other keys are:
 //
 //   - generator_warnings: Signs that a generator limited the run: a lag above 20 ms at p99 or 1 s at most, or no free
@@ -28,6 +28,7 @@
 //   - retried_device_request_counts: Attempts that were not final, by cause.
 //   - peak_server_rss_bytes: The largest server process, setup included.
 //   - servers: CPU time and peak memory by server.
+//   - site_links: The bytes that servers sent in each direction of each link in the timed phase, TLS included.
 //   - max_connection_wait_ms: The longest wait for a pooled connection. Near or above 1,000, the run spared attempts a
 //     timeout that per-device attempts have.
 //   - generator_lag_p99_ms: Actual minus scheduled send time. A high value means that the generator's machine was the
@@ -35,8 +36,10 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -100,6 +103,8 @@ type Report struct {
 	UpdatesPerServerCPUSecond float64                `json:"updates_per_server_cpu_second"`
 	PeakServerRSSBytes        uint64                 `json:"peak_server_rss_bytes"`
 	Servers                   map[string]ServerUsage `json:"servers"`
+	// SiteLinks has each direction of each link, ordered by site names.
+	SiteLinks []LinkUsage `json:"site_links"`
 
 	// Rounds are those that closed in the timed phase.
 	Rounds []Round `json:"rounds"`
@@ -109,6 +114,13 @@ type Report struct {
 type ServerUsage struct {
 	CPUSeconds   float64 `json:"cpu_seconds"`
 	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
+}
+
+// LinkUsage is the JSON form of a history.LinkUsage.
+type LinkUsage struct {
+	SenderSite   string `json:"from"`
+	ReceiverSite string `json:"to"`
+	ByteCount    uint64 `json:"byte_count"`
 }
 
 // BuildFromHistory checks h and computes its report.
@@ -135,6 +147,7 @@ func BuildFromHistory(h *history.History) (*Report, error) {
 		return nil, err
 	}
 	r.measureServers(result.Run.Usage)
+	r.measureLinks(result.Run.LinkUsage)
 	r.measureGenerators(result.Run.GeneratorCounts)
 	for _, step := range result.Run.ClockSteps {
 		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("ledger time stepped by %v at %v, which changed the length of the open rounds",
@@ -156,6 +169,16 @@ func (r *Report) measureServers(usages []history.ServerUsage) {
 	if r.ServerCPUSeconds > 0 {
 		r.UpdatesPerServerCPUSecond = float64(r.OnTimeUpdateCount) / r.ServerCPUSeconds
 	}
+}
+
+func (r *Report) measureLinks(usages []history.LinkUsage) {
+	r.SiteLinks = []LinkUsage{}
+	for _, usage := range usages {
+		r.SiteLinks = append(r.SiteLinks, LinkUsage(usage))
+	}
+	slices.SortFunc(r.SiteLinks, func(a, b LinkUsage) int {
+		return cmp.Or(cmp.Compare(a.SenderSite, b.SenderSite), cmp.Compare(a.ReceiverSite, b.ReceiverSite))
+	})
 }
 
 func (r *Report) measureGenerators(counts history.GeneratorCounts) {

@@ -42,6 +42,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, name := range slices.Sorted(maps.Keys(r.Servers)) {
 		addLine(name, "%.1f s CPU, %d MiB peak", r.Servers[name].CPUSeconds, r.Servers[name].PeakRSSBytes>>20)
 	}
+	for _, link := range r.SiteLinks {
+		addLine("Site link", "%.2f MB from %q to %q", float64(link.ByteCount)/1e6, link.SenderSite, link.ReceiverSite)
+	}
 	addLine("Violations", "%d", r.ViolationCount)
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolationCount)] {
 		fmt.Fprintf(&text, "  %v\n", violation)

@@ -5,19 +5,9 @@ package slowlink
 import (
 	"context"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
-)
-
-const (
-	// SendBufferBytes is how far a Write may run ahead of the link, as with a socket's send buffer.
-	SendBufferBytes = 64 << 10
-	minSegmentBytes = 1460
-	// segmentDuration merges the packets of a fast link, which bounds the rate of timers.
-	segmentDuration = 5 * time.Millisecond
 )
 
 // DialFunc opens a connection, as net.Dialer.DialContext does.
@@ -27,13 +17,12 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // applies to each direction separately. It is safe for concurrent use.
 type Link struct {
 	roundTrip        time.Duration
-	bytesPerSecond   float64
-	uplink, downlink transmitter
+	uplink, downlink Transmitter
 }
 
-// New returns an idle link. kilobitsPerSecond must be positive.
+// New returns an idle link. A kilobitsPerSecond of 0 means an unlimited bit rate.
 func New(roundTrip time.Duration, kilobitsPerSecond float64) *Link {
-	return &Link{roundTrip: roundTrip, bytesPerSecond: kilobitsPerSecond * 1000 / 8}
+	return &Link{roundTrip, Transmitter{KilobitsPerSecond: kilobitsPerSecond}, Transmitter{KilobitsPerSecond: kilobitsPerSecond}}
 }
 
 // WrapDialer returns a function that waits one round trip for the TCP handshake,
@@ -89,71 +78,15 @@ type pipeConn struct {
 func (c *pipeConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c *pipeConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-// segment is data in flight. The last segment of a stream is empty.
-type segment struct {
-	data        []byte
-	arrivalTime time.Time
-}
-
-// transmitter serializes the segments of one direction.
-type transmitter struct {
-	mutex    sync.Mutex
-	idleTime time.Time
-}
-
-// reserveInterval returns the start of the earliest unreserved interval of the given duration.
-func (t *transmitter) reserveInterval(duration time.Duration) time.Time {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	start := time.Now()
-	if t.idleTime.After(start) {
-		start = t.idleTime
-	}
-	t.idleTime = start.Add(duration)
-	return start
-}
-
 func (l *Link) connectEndpoints(client, server net.Conn) {
 	go l.transmitStream(&l.uplink, server, client)
 	go l.transmitStream(&l.downlink, client, server)
 }
 
 // transmitStream copies source to destination until source ends, and then closes destination.
-func (l *Link) transmitStream(direction *transmitter, destination, source net.Conn) {
-	inFlight := make(chan segment, 32+l.roundTrip/segmentDuration)
-	defer close(inFlight)
-	go deliverSegments(destination, inFlight)
-	transmitSegment := func(data []byte) {
-		duration := time.Duration(float64(len(data)) / l.bytesPerSecond * float64(time.Second))
-		start := direction.reserveInterval(duration)
-		inFlight <- segment{data, start.Add(duration + l.roundTrip/2)}
-		time.Sleep(time.Until(start))
-	}
-	segmentBytes := max(minSegmentBytes, int(l.bytesPerSecond*segmentDuration.Seconds()))
-	for bufferBytes := minSegmentBytes; ; {
-		buffer := make([]byte, bufferBytes)
-		count, err := source.Read(buffer)
-		for data := range slices.Chunk(buffer[:count], segmentBytes) {
-			transmitSegment(data)
-		}
-		if err != nil {
-			transmitSegment(nil)
-			return
-		}
-		// An idle connection holds only a small buffer.
-		if bufferBytes = minSegmentBytes; count == len(buffer) {
-			bufferBytes = SendBufferBytes
-		}
-	}
-}
-
-func deliverSegments(destination net.Conn, inFlight <-chan segment) {
-	for segment := range inFlight {
-		time.Sleep(time.Until(segment.arrivalTime))
-		if len(segment.data) > 0 {
-			// After a write error, the opposite stream ends and closes the source.
-			_, _ = destination.Write(segment.data)
-		}
-	}
+func (l *Link) transmitStream(direction *Transmitter, destination, source net.Conn) {
+	stream := direction.NewStream(32 + int(l.roundTrip/segmentDuration))
+	go stream.TransmitSegments(context.Background(), source, func() time.Duration { return l.roundTrip / 2 })
+	stream.DeliverSegments(context.Background(), destination, nil)
 	_ = destination.Close()
 }

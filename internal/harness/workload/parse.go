@@ -15,14 +15,19 @@ import (
 // MaxFileSize bounds the size of a workload file in bytes.
 const MaxFileSize = 1 << 20
 
-// LoadFile reads and validates a workload file.
-func LoadFile(path string) (*Workload, error) {
+// readFile reads at most one byte more than MaxFileSize.
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("read workload: %w", err)
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	return io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+}
+
+// LoadFile reads and validates a workload file.
+func LoadFile(path string) (*Workload, error) {
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
@@ -36,23 +41,28 @@ func LoadFile(path string) (*Workload, error) {
 // ParseJSON decodes and validates a workload. A key is required unless its field
 // has a default tag. An error names the key or value at fault.
 func ParseJSON(data []byte) (*Workload, error) {
-	if len(data) > MaxFileSize {
-		return nil, fmt.Errorf("file exceeds the size limit of %d bytes", MaxFileSize)
-	}
-	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
-		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-			return nil, fmt.Errorf("invalid JSON in line %d: %w", 1+bytes.Count(data[:syntaxError.Offset], []byte("\n")), err)
-		}
-		return nil, fmt.Errorf("invalid JSON: %w", err)
-	}
 	w := new(Workload)
-	if err := decodeValue(bytes.TrimSpace(data), reflect.ValueOf(w).Elem(), ""); err != nil {
+	if err := decodeDocument(data, w); err != nil {
 		return nil, err
 	}
 	if err := w.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return w, nil
+}
+
+// decodeDocument stores data in the struct that target points to.
+func decodeDocument(data []byte, target any) error {
+	if len(data) > MaxFileSize {
+		return fmt.Errorf("file exceeds the size limit of %d bytes", MaxFileSize)
+	}
+	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
+		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+			return fmt.Errorf("invalid JSON in line %d: %w", 1+bytes.Count(data[:syntaxError.Offset], []byte("\n")), err)
+		}
+		return fmt.Errorf("invalid JSON: %w", err)
+	}
+	return decodeValue(bytes.TrimSpace(data), reflect.ValueOf(target).Elem(), "")
 }
 
 var kindNames = map[reflect.Kind]string{
@@ -95,9 +105,10 @@ func decodeObject(data []byte, target reflect.Value, path string) error {
 	if path != "" {
 		path += "."
 	}
-	keys := make([]string, target.NumField())
+	fields := slices.DeleteFunc(reflect.VisibleFields(target.Type()), func(field reflect.StructField) bool { return field.Anonymous })
+	keys := make([]string, len(fields))
 	for i := range keys {
-		keys[i] = target.Type().Field(i).Tag.Get("json")
+		keys[i], _, _ = strings.Cut(fields[i].Tag.Get("json"), ",")
 	}
 	decoded := make([]bool, len(keys))
 	decoder := json.NewDecoder(bytes.NewReader(data))
@@ -120,17 +131,17 @@ func decodeObject(data []byte, target reflect.Value, path string) error {
 			return fmt.Errorf("duplicate key %q", path+key)
 		}
 		decoded[index] = true
-		err = decodeValue(value, target.Field(index), path+key)
+		err = decodeValue(value, target.FieldByIndex(fields[index].Index), path+key)
 	}
 	for index, key := range keys {
 		if err != nil || decoded[index] {
 			continue
 		}
-		defaultValue, hasDefault := target.Type().Field(index).Tag.Lookup("default")
+		defaultValue, hasDefault := fields[index].Tag.Lookup("default")
 		if !hasDefault {
 			return fmt.Errorf("missing key %q", path+key)
 		}
-		err = decodeValue([]byte(defaultValue), target.Field(index), path+key)
+		err = decodeValue([]byte(defaultValue), target.FieldByIndex(fields[index].Index), path+key)
 	}
 	return err
 }

@@ -25,13 +25,16 @@ const (
 	maxKilobitsPerSecond = 100_000_000
 )
 
+// fractionTolerance is the rounding error that a sum of fractions may have.
+const fractionTolerance = 1e-9
+
 var (
 	eventActions = []EventAction{
 		ActionGrant, ActionRevoke, ActionRevokeThenRegrant, ActionRevokeThenReplayGrant,
 		ActionShortenExpiry, ActionChangeTerms, ActionAudit,
 	}
 	actionsWithFollowup = []EventAction{ActionRevokeThenRegrant, ActionRevokeThenReplayGrant, ActionShortenExpiry}
-	faultActions        = []FaultAction{FaultCrash, FaultPause, FaultPartition, FaultWipe, FaultRollback}
+	faultActions        = []FaultAction{FaultCrash, FaultPause, FaultPartition, FaultWipe, FaultRollback, FaultTerminate}
 	faultTargets        = []FaultTarget{
 		TargetLedgerLeader, TargetLedgerFollower, TargetLedgerMajority, TargetLedgerAll, TargetAggregatorBusiest, TargetAggregatorAll,
 	}
@@ -74,6 +77,8 @@ func (w *Workload) ValidateFields() error {
 	v.checkPositive("duration_seconds", float64(w.DurationSeconds), maxSeconds)
 	checkRange(v, "ledger_replica_count", w.LedgerReplicaCount, 1, maxReplicaCount)
 	checkRange(v, "aggregator_count", w.AggregatorCount, 1, maxAggregatorCount)
+	w.validateSites(v)
+	w.validateSiteTotals(v)
 
 	v.prefix = "population."
 	checkRange(v, "patient_count", w.Population.PatientCount, 1, maxPatientCount)
@@ -138,8 +143,7 @@ func (w *Workload) validateWakePatterns(v *validator) {
 
 // checkFractionSum checks the shares of the list device_behavior.key.
 func (v *validator) checkFractionSum(key string, fractionSum float64) {
-	const roundingError = 1e-9
-	if v.prefix = "device_behavior."; fractionSum > 1+roundingError {
+	if v.prefix = "device_behavior."; fractionSum > 1+fractionTolerance {
 		v.rejectKey(key, "has fractions that sum to %v, expected at most 1", fractionSum)
 	}
 }
@@ -185,16 +189,21 @@ func (w *Workload) validateEvent(v *validator, event ConsentEvent, targets []str
 
 func (w *Workload) validateFault(v *validator, fault Fault) {
 	checkMember(v, "action", fault.Action, faultActions)
-	checkMember(v, "target", fault.Target, faultTargets)
+	w.validateFaultTarget(v, fault)
 	checkRange(v, "start_seconds", fault.StartSeconds, 0, w.DurationSeconds)
 	checkRange(v, "duration_seconds", fault.DurationSeconds, 0, maxSeconds)
 	if fault.Target == TargetLedgerFollower && w.LedgerReplicaCount < 2 {
 		v.rejectKey("target", "is %q, but ledger_replica_count is %d", fault.Target, w.LedgerReplicaCount)
 	}
 	losesData := fault.Action == FaultWipe || fault.Action == FaultRollback
-	if losesData && 2*w.countTargetedReplicas(fault.Target) >= w.LedgerReplicaCount {
+	if losesData && w.RemovesMajority(fault.Target) {
 		v.rejectKey("action", "%q of target %q leaves no intact majority of the %d ledger replicas", fault.Action, fault.Target, w.LedgerReplicaCount)
 	}
+}
+
+// RemovesMajority reports whether the ledger replicas outside target are not a majority.
+func (w *Workload) RemovesMajority(target FaultTarget) bool {
+	return 2*w.countTargetedReplicas(target) >= w.LedgerReplicaCount
 }
 
 func (w *Workload) countTargetedReplicas(target FaultTarget) int {
@@ -206,6 +215,6 @@ func (w *Workload) countTargetedReplicas(target FaultTarget) int {
 	case TargetLedgerLeader, TargetLedgerFollower:
 		return 1
 	default:
-		return 0
+		return w.findSite(target.GetSiteName()).LedgerReplicaCount
 	}
 }

@@ -1,5 +1,5 @@
 // Package workload defines the benchmark's input file: its schema, strict
-// parsing, scaling, and seeded fault schedules. docs/benchmarks.md describes
+// parsing, scaling, and seeded fault schedules. docs/reference/benchmarks.md describes
 // every key. The package only describes load; internal/harness/bench generates it.
 package workload
 
@@ -29,6 +29,7 @@ type Workload struct {
 	ConsentEvents      []ConsentEvent `json:"consent_events"`
 	Faults             []Fault        `json:"faults"`
 	Expectations       Expectations   `json:"expectations"`
+	Topology
 }
 
 // Population describes the patients. Each has one device and one signing key.
@@ -151,6 +152,7 @@ const (
 	FaultPartition FaultAction = "partition"
 	FaultWipe      FaultAction = "wipe"
 	FaultRollback  FaultAction = "rollback"
+	FaultTerminate FaultAction = "terminate"
 )
 
 // FaultTarget names servers by their state when the Fault starts.

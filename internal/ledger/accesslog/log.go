@@ -146,7 +146,7 @@ func (l *Log) closeFile() error {
 
 // openFile continues the last file, or begins the next if that is full.
 func (l *Log) openFile() error {
-	numbers, err := l.listFileNumbers()
+	numbers, err := l.ListFileNumbers()
 	if err = errors.Join(err, durable.MkdirAll(l.directory, 0o700)); err != nil {
 		return err
 	}
@@ -191,8 +191,8 @@ func (l *Log) getPath(number uint64) string {
 	return filepath.Join(l.directory, fmt.Sprintf(fileNameFormat, number))
 }
 
-// listFileNumbers returns them in ascending order.
-func (l *Log) listFileNumbers() (numbers []uint64, err error) {
+// ListFileNumbers returns them in ascending order.
+func (l *Log) ListFileNumbers() (numbers []uint64, err error) {
 	entries, err := os.ReadDir(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

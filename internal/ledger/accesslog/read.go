@@ -34,7 +34,7 @@ func (l *Log) ReadPage(request *fedfencev1.ListAccessesRequest) (*fedfencev1.Lis
 	}
 	_ = l.WriteEntries() // A full disk must not hide the earlier entries, and the next SyncEntries reports it.
 	page := new(fedfencev1.ListAccessesResponse)
-	numbers, err := l.listFileNumbers()
+	numbers, err := l.ListFileNumbers()
 	index, isRetained := slices.BinarySearch(numbers, next.FileNumber)
 	if err != nil || index == len(numbers) {
 		return page, err

@@ -16,6 +16,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/writequeue"
 )
 
 // A span is SpanLength positions, which are one subtree of the Merkle tree, or as many rows of a study.
@@ -80,7 +81,7 @@ func iteratePageRows(page []byte) iter.Seq2[schema.Key, []byte] {
 // Database is a Pebble database whose Get, like that of its snapshots, also finds archived
 // rows. Iterators and the field DB see only the live rows.
 type Database struct {
-	*pebble.DB
+	*writequeue.DB
 	catalog
 	segments *segment.Store
 	// stubSearches maps the pageID of a segment of manifests to its *stubSearch.
@@ -89,7 +90,7 @@ type Database struct {
 
 // LoadDatabase returns db with its archived rows, also after an error, so that the caller can close it.
 func LoadDatabase(db *pebble.DB, segments *segment.Store) (*Database, error) {
-	d := &Database{DB: db, segments: segments}
+	d := &Database{DB: writequeue.New(db), segments: segments}
 	return d, d.loadRows(db)
 }
 
@@ -98,9 +99,13 @@ func (d *Database) Get(k []byte) ([]byte, io.Closer, error) {
 	return (&Reader{Reader: d.DB, segments: d.segments}).Get(k)
 }
 
-// NewSnapshot returns a reader of the current state, which the caller must close.
-func (d *Database) NewSnapshot() *Reader {
-	return &Reader{Reader: d.DB.NewSnapshot(), segments: d.segments}
+// QueueSnapshot is that of package writequeue. The caller must close the reader.
+func (d *Database) QueueSnapshot() (await func() (*Reader, error)) {
+	awaitLiveRows := d.DB.QueueSnapshot()
+	return func() (*Reader, error) {
+		snapshot, err := awaitLiveRows()
+		return &Reader{Reader: snapshot, segments: d.segments}, err
+	}
 }
 
 // Reader adds the archived rows to the Get of a reader of live rows. It is not safe for concurrent use.

@@ -32,7 +32,10 @@ func (d *Database) SearchVersionStubs(studyID uint32, version uint64) (records [
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
 	if search.records == nil || slices.ContainsFunc(search.missing, func(missing *segment.MissingError) bool { return d.segments.HasSegment(missing.Reference.Hash) }) {
-		reader := d.NewSnapshot()
+		reader, err := d.QueueSnapshot()()
+		if err != nil {
+			return nil, nil, err
+		}
 		records, missing, err = reader.scanVersionStubs(block)
 		if err = errors.Join(err, reader.Close()); err != nil {
 			return nil, nil, err

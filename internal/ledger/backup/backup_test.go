@@ -100,7 +100,7 @@ func TestExtensionIsIndependentOfTheOrderOfSurvivors(t *testing.T) {
 			for _, order := range [][]int{{0, 1, 0}, {1, 0, 1}} {
 				directory := t.TempDir()
 				for runIndex, index := range order {
-					_, err := ExtendFromReplica(t.Context(), directory, survivors[index], ignoreStage)
+					_, err := mergeReplica(t.Context(), directory, survivors[index], ignoreStage)
 					if require.NoError(t, err, order); runIndex > 0 {
 						require.Equal(t, test.expected, readActors(t, directory), order)
 					}
@@ -116,9 +116,9 @@ func TestSurvivorWithOtherCommittedRecordsIsRefused(t *testing.T) {
 	survivors, directory := nodetest.NewCluster(t, 3, 1).Ledgers, t.TempDir()
 	testLog{"abc", []uint64{2, 2, 2}, 3}.writeReplica(t, survivors[0], key.PublicKey())
 	testLog{"ax", []uint64{2, 3}, 2}.writeReplica(t, survivors[1], key.PublicKey())
-	_, err = ExtendFromReplica(t.Context(), directory, survivors[0], ignoreStage)
+	_, err = mergeReplica(t.Context(), directory, survivors[0], ignoreStage)
 	require.NoError(t, err)
-	_, err = ExtendFromReplica(t.Context(), directory, survivors[1], ignoreStage)
+	_, err = mergeReplica(t.Context(), directory, survivors[1], ignoreStage)
 	require.ErrorContains(t, err, "back up to another directory")
 	require.Equal(t, "abc", readActors(t, directory))
 }
@@ -192,7 +192,7 @@ func TestStaleClusterFileRestoresNoTrust(t *testing.T) {
 	origin.addCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_RotateSecret{RotateSecret: rotation.Command}})
 	manifests := []*Manifest{origin.updateBackup(t, directory, cluster.Description), origin.updateBackup(t, directory, cluster.Description)}
 	testLog{"-", []uint64{2}, 0}.writeReplica(t, cluster.Ledgers[0], nil)
-	extended, err := ExtendFromReplica(t.Context(), directory, cluster.Ledgers[0], ignoreStage)
+	extended, err := mergeReplica(t.Context(), directory, cluster.Ledgers[0], ignoreStage)
 	require.NoError(t, err)
 	for _, manifest := range append(manifests, extended) {
 		require.Equal(t, []string{"ledger-1"}, manifest.Cluster.RevokedNodes)
@@ -251,10 +251,10 @@ func TestSegmentDirectoryWithoutItsVolumeIsAnError(t *testing.T) {
 	testLog{"-", []uint64{2}, 0}.writeReplica(t, survivor, nil)
 	path, volume := filepath.Join(survivor.DataDirectory, storage.StateDirectoryName, "segments"), filepath.Join(t.TempDir(), "volume")
 	require.NoError(t, errors.Join(os.RemoveAll(path), os.Symlink(volume, path)))
-	_, err := ExtendFromReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
+	_, err := mergeReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
 	require.ErrorContains(t, err, path)
 	require.NoError(t, os.Mkdir(volume, directoryMode))
-	_, err = ExtendFromReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
+	_, err = mergeReplica(t.Context(), t.TempDir(), survivor, ignoreStage)
 	require.NoError(t, err)
 }
 

@@ -15,9 +15,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 )
 
-// ExtendFromBucket adds the models that the backup in directory lacks from the object store in the existing file
+// mergeBucket adds the models that the backup in directory lacks from the object store in the existing file
 // settingsPath, and lists the rest as lost. The keys are in the backup's records. Only a replica knows which object has a model, so it reads them in turn.
-func ExtendFromBucket(ctx context.Context, directory, settingsPath string, startStage StartStage) (*Manifest, error) {
+func mergeBucket(ctx context.Context, directory, settingsPath string, startStage StartStage) (*Manifest, error) {
 	manifest, err := LoadManifest(directory)
 	if err != nil {
 		return nil, err

@@ -59,7 +59,14 @@ func (m *Manifest) rescanRecords(ctx context.Context, directory string, startSta
 		return nil, err
 	}
 	trust := recordedTrust{index.RevokedNames, index.CheckpointKeys}
-	models, err := m.scanRecords(ctx, directory, startStage, m.Snapshot.selectLaterRecords(trust.addRecords))
+	models, err := m.scanRecords(ctx, directory, startStage, m.Snapshot.selectLaterRecords(func(records []*fedfencev1.Record) error {
+		for _, record := range records {
+			if record.GetCommand().GetLogArchiveEvent().GetKind() == fedfencev1.LogArchiveEvent_KIND_DETACHED {
+				m.DetachmentPosition = record.GetPosition()
+			}
+		}
+		return trust.addRecords(records)
+	}))
 	return models, cmp.Or(err, trust.updateCluster(m.Cluster))
 }
 
@@ -110,7 +117,7 @@ func (m *Manifest) addRecords(ctx context.Context, directory string, origin sour
 	if err != nil || shared.GetPosition() != sharedPosition {
 		return err // origin may end in a gap of the backup.
 	}
-	errDiverged := m.newDivergenceError(directory)
+	errDiverged := newDivergenceError(directory, m.Position)
 	err = m.writeSegment(directory, Segment{FirstPosition: m.Position + 1}, func(write func(*fedfencev1.Record) error) error {
 		isConfirmed := sharedPosition == 0
 		err := origin.exportRecords(ctx, max(sharedPosition, 1)-1, func(record *fedfencev1.Record) error {
@@ -135,8 +142,8 @@ func (m *Manifest) addRecords(ctx context.Context, directory string, origin sour
 	return err
 }
 
-func (m *Manifest) newDivergenceError(directory string) error {
-	return fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
+func newDivergenceError(directory string, position uint64) error {
+	return fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", position, directory)
 }
 
 // writeSegment appends a segment with the records of export. Only a tail is kept if it is empty: its LastEntry supersedes older tails.

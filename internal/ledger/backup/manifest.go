@@ -1,5 +1,7 @@
-// Package backup copies the records and models of a running cluster or a stopped replica
-// to a directory, and rebuilds the replicas of a new cluster from it:
+// Package backup copies a running cluster to a directory, and builds a new cluster from whatever remains of a lost one.
+//
+// A backup is encrypted, in the format of package logarchive. A restore first merges its sources into a temporary
+// directory of the unencrypted format below. That is also the format of the backups of a cluster without a root key.
 //
 //	manifest.json            what the backup holds, with the hash of each segment
 //	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages
@@ -49,6 +51,8 @@ type Manifest struct {
 	Snapshot   *Snapshot `json:"snapshot,omitempty"`
 	// ModelFileCount lets a later run notice a deleted model without reading all records. Earlier releases omit it.
 	ModelFileCount *int `json:"model_file_count,omitempty"`
+	// DetachmentPosition is that of the last record that detached the log archive, as of rescanRecords.
+	DetachmentPosition uint64 `json:"detachment_position,omitempty"`
 }
 
 // Segment is a file with the records from FirstPosition.
@@ -98,7 +102,7 @@ func (m *Manifest) writeManifest(directory string) error {
 	return jsonfile.WriteValue(filepath.Join(directory, manifestName), m, fileMode)
 }
 
-// ListClusterIDs returns the source cluster and those that it replaced. The first began the ledger.
-func (m *Manifest) ListClusterIDs() []protocol.ClusterID {
-	return append(append([]protocol.ClusterID{}, m.Cluster.PreviousIDs...), m.Cluster.ID)
+// GetSummary describes the backup.
+func (m *Manifest) GetSummary() Summary {
+	return Summary{m.Cluster.ID, m.Position, m.TimeMs, m.CountLostModels(), m.CountLostSegments()}
 }

@@ -23,7 +23,7 @@ import (
 const modelConcurrency = 3
 
 // addModels copies those of models of which the backup has no intact file, and sets m.LostModels to those that origin lacks too.
-func (m *Manifest) addModels(ctx context.Context, directory string, origin source, models []modelReference, advance func(int)) error {
+func (m *Manifest) addModels(ctx context.Context, directory string, origin modelSource, models []modelReference, advance func(int)) error {
 	var mutex sync.Mutex
 	// Versions can share a hash, and the model of any of them serves all.
 	isStored := make(map[protocol.Hash]bool)
@@ -73,7 +73,7 @@ func forEachModel(ctx context.Context, models []modelReference, advance func(int
 }
 
 // ensureModel returns modelstore.ErrMissing only if both the backup and origin are known to lack the model.
-func ensureModel(ctx context.Context, directory string, origin source, model modelReference) error {
+func ensureModel(ctx context.Context, directory string, origin modelSource, model modelReference) error {
 	_, readErr := readModel(directory, model)
 	if readErr == nil {
 		return nil
@@ -85,7 +85,7 @@ func ensureModel(ctx context.Context, directory string, origin source, model mod
 	return err
 }
 
-func copyModel(ctx context.Context, directory string, origin source, model modelReference) error {
+func copyModel(ctx context.Context, directory string, origin modelSource, model modelReference) error {
 	data, err := origin.fetchModel(ctx, model)
 	if err != nil {
 		return fmt.Errorf("fetch %v: %w", model, err)

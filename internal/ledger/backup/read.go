@@ -25,6 +25,9 @@ const (
 	batchLength    = 1000
 )
 
+// errDamaged means that a file of an unencrypted backup is wrong.
+var errDamaged = errors.New("backup is damaged")
+
 // modelReference is a version and the hash of its model.
 type modelReference struct {
 	studyID       uint32
@@ -38,6 +41,9 @@ type modelReference struct {
 func (r modelReference) String() string {
 	return fmt.Sprintf("model of study %d, version %d", r.studyID, r.version)
 }
+
+// isSkipped reports whether a restore has skipped the version, whose model then needs no file.
+func (r modelReference) isSkipped() bool { return r.hash == sha256.Sum256(nil) }
 
 // appendModelReference appends the version that record creates, if any.
 func appendModelReference(models []modelReference, record *fedfencev1.Record) []modelReference {
@@ -62,13 +68,16 @@ func (m *Manifest) isLost(model modelReference) bool {
 }
 
 func readModel(directory string, model modelReference) ([]byte, error) {
+	if model.isSkipped() {
+		return []byte{}, nil
+	}
 	path := getModelPath(directory, model.hash)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("backup lacks the %v: %w", model, err)
 	}
 	if sha256.Sum256(data) != model.hash {
-		return nil, fmt.Errorf("backup is damaged: %s, the %v, does not match its hash", path, model)
+		return nil, fmt.Errorf("%w: %s, the %v, does not match its hash", errDamaged, path, model)
 	}
 	return data, nil
 }
@@ -82,7 +91,7 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 		err := scanSegment(segment.getPath(directory), segment.Hash, func(batch []*fedfencev1.Record) error {
 			for _, record := range batch {
 				if record.GetPosition() != last.GetPosition()+1 && (!segment.FollowsGap || record.GetPosition() > m.Snapshot.getPosition()) {
-					return fmt.Errorf("backup is damaged: position %d follows position %d", record.GetPosition(), last.GetPosition())
+					return fmt.Errorf("%w: position %d follows position %d", errDamaged, record.GetPosition(), last.GetPosition())
 				}
 				models, last = appendModelReference(models, record), record
 			}
@@ -94,7 +103,7 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 		}
 	}
 	if last.GetPosition() != m.Position {
-		return nil, fmt.Errorf("backup is damaged: its records end at position %d, but %s names position %d", last.GetPosition(), manifestName, m.Position)
+		return nil, fmt.Errorf("%w: its records end at position %d, but %s names position %d", errDamaged, last.GetPosition(), manifestName, m.Position)
 	}
 	if m.Snapshot == nil {
 		return models, nil
@@ -146,7 +155,7 @@ func (m *Manifest) readRecord(directory string, position uint64) (found *fedfenc
 		break
 	}
 	if err == nil && found.GetPosition() != position && position >= m.Snapshot.getPosition() {
-		return nil, fmt.Errorf("backup is damaged: it lacks the record at position %d", position)
+		return nil, fmt.Errorf("%w: it lacks the record at position %d", errDamaged, position)
 	}
 	return found, err
 }
@@ -171,7 +180,7 @@ func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) er
 		return err
 	}
 	if hex.EncodeToString(digest.Sum(nil)) != expectedHash {
-		return fmt.Errorf("backup is damaged: %s does not match its hash in %s", path, manifestName)
+		return fmt.Errorf("%w: %s does not match its hash in %s", errDamaged, path, manifestName)
 	}
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), bufferBytes)
 	for {
@@ -192,8 +201,8 @@ func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) er
 	}
 }
 
-// VerifyFiles reads every file of the backup in directory, and checks it against its hash.
-func VerifyFiles(ctx context.Context, directory string, startStage StartStage) (*Manifest, error) {
+// verifyFiles reads every file of the backup in directory, and checks it against its hash.
+func verifyFiles(ctx context.Context, directory string, startStage StartStage) (*Manifest, error) {
 	manifest, err := LoadManifest(directory)
 	if err != nil {
 		return nil, err

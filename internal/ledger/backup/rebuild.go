@@ -8,12 +8,16 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// getInitialClusterID returns the ID with which the ledger for rebuildState must be opened.
-func (m *Manifest) getInitialClusterID() protocol.ClusterID {
+// getInitialCluster returns the cluster for which the ledger of rebuildState must be opened.
+func (m *Manifest) getInitialCluster() *protocol.Cluster {
 	if m.Snapshot != nil {
-		return m.Cluster.ID
+		return m.Cluster
 	}
-	return m.ListClusterIDs()[0]
+	return &protocol.Cluster{ID: m.Cluster.GetExchangeID()}
+}
+
+func openState(directory string, cluster *protocol.Cluster) (*statemachine.Ledger, error) {
+	return statemachine.Open(statemachine.Options{Directory: directory, Cluster: cluster.ID, PreviousClusters: cluster.PreviousIDs})
 }
 
 // rebuildState gives the empty state all that the backup has but its models, which it returns. It may write temporary files in scratchDirectory.
@@ -40,7 +44,7 @@ func (m *Manifest) salvageHistory(ctx context.Context, directory, scratchDirecto
 	if err != nil {
 		return err
 	}
-	return runWithState(scratchDirectory, prefix.getInitialClusterID(), func(earlier *statemachine.Ledger) error {
+	return runWithState(scratchDirectory, prefix.getInitialCluster(), func(earlier *statemachine.Ledger) error {
 		if _, err := prefix.rebuildState(ctx, directory, filepath.Join(scratchDirectory, replicaCopyName), earlier, startStage); err != nil {
 			return err
 		}

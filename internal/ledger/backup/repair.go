@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -35,10 +36,19 @@ type repairer struct {
 }
 
 // RepairCluster gives the members of a running cluster the history that they
-// report as lost, from the backup in directory.
-func RepairCluster(ctx context.Context, directory string, operator *client.Client, startStage StartStage) (counts RepairCounts, err error) {
+// report as lost, from the sources that options name.
+func RepairCluster(ctx context.Context, options SourceOptions, operator *client.Client, startStage StartStage) (counts RepairCounts, err error) {
+	sources, err := OpenSources(ctx, options)
+	if err != nil {
+		return counts, err
+	}
+	directory, err := os.MkdirTemp("", "fedfence-repair-")
+	if err != nil {
+		return counts, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	r := &repairer{directory: directory, repairedItems: make(map[statemachine.HistoryItem]bool), recipients: make(map[string]bool)}
-	if r.Manifest, err = LoadManifest(directory); err != nil {
+	if r.Manifest, err = sources.mergeInto(ctx, directory, startStage); err != nil && !errors.Is(err, ErrSourceDamaged) {
 		return counts, err
 	}
 	// The first pass may repair the only segments that list further lost models.
@@ -142,7 +152,7 @@ func (r *repairer) repairStateSegments(ctx context.Context, startStage StartStag
 		return err
 	}
 	defer lock.Close()
-	return runWithState(r.directory, r.getInitialClusterID(), func(state *statemachine.Ledger) error {
+	return runWithState(r.directory, r.getInitialCluster(), func(state *statemachine.Ledger) error {
 		_, err := r.rebuildState(ctx, r.directory, filepath.Join(r.directory, replicaCopyName), state, startStage)
 		if err == nil {
 			err = state.ArchiveCompleteSegments(ctx)

@@ -30,12 +30,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// replicaCopyName is the directory in a backup that holds the copy of a replica's data during ExtendFromReplica.
+// replicaCopyName is the directory in a backup that holds the copy of a replica's data during mergeReplica.
 const replicaCopyName = "replica-copy"
 
-// ExtendFromReplica adds to the backup in directory, which may be missing or empty, all that the stopped
+// mergeReplica adds to the backup in directory, which may be missing or empty, all that the stopped
 // ledger replica of config holds. It opens a copy of the log and the state, because they may be the last ones.
-func ExtendFromReplica(ctx context.Context, directory string, config *node.Config, startStage StartStage) (*Manifest, error) {
+func mergeReplica(ctx context.Context, directory string, config *node.Config, startStage StartStage) (*Manifest, error) {
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, storage.LogDirectoryName)); err != nil {
 		return nil, fmt.Errorf("%s has no Raft log, expected the data of a ledger replica: %w", config.Name, err)
 	}
@@ -155,7 +155,7 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, [
 	}
 	copied, log, err := storage.Open(storage.Options{
 		FS: vfs.Default, Directory: directory, Name: config.Name, Cluster: config.Cluster.ID, GetFileID: raftlog.GetSystemFileID, Logger: config.Logger,
-		IgnoresWatermark: true,
+		PreviousClusters: config.Cluster.PreviousIDs, IgnoresWatermark: true,
 	})
 	if err != nil {
 		return nil, nil, err

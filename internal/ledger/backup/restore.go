@@ -1,138 +1,215 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// The work directory is inside the new cluster directory. Once it has a result, a repeated restore only publishes the built cluster.
+const (
+	workDirectoryName   = ".restore"
+	mergedDirectoryName = "merged"
+	builtDirectoryName  = "cluster"
+	resultName          = "result.json"
+	resultFormatVersion = 1
+)
+
+// Decision is the operator's answer to a Verdict.
+type Decision int
+
+const (
+	// Rehearse creates a cluster that no client follows, with every mandate suspended. It writes to no source and no node.
+	Rehearse Decision = iota
+	// ReplaceIncomplete confirms that the previous cluster's replicas are stopped for good.
+	ReplaceIncomplete
+	// ReplaceComplete also confirms Verdict.Assumptions.
+	ReplaceComplete
+)
+
 // RestoreOptions describe the cluster that RestoreCluster creates.
 type RestoreOptions struct {
-	// ClusterDirectory must be missing or empty.
-	ClusterDirectory string
-	Nodes            []provision.Node
-	// ReplacedIDs are clusters from earlier restores of the same backup.
-	ReplacedIDs []protocol.ClusterID
-	StartStage  StartStage
+	SourceOptions
+	// OutputDirectory must be missing, empty, or that of an interrupted restore.
+	OutputDirectory string
+	Nodes           []provision.Node
+	// CredentialPath is that of an operator of the previous cluster. It defaults to the one in its cluster directory.
+	CredentialPath string
+	// ReplacedIDs are clusters from earlier restores of the same log. Those in DiscardedIDs never served.
+	ReplacedIDs, DiscardedIDs []protocol.ClusterID
+	// Registrars must reconcile after an incomplete log, in addition to those that it knows.
+	Registrars []string
+	// MaxGap, unless nil, bounds for how long the previous cluster served after the end of an incomplete log.
+	MaxGap        *time.Duration
+	AcceptsDamage bool
+	StartStage    StartStage
+	// DecideRestore is called before anything outside OutputDirectory changes.
+	DecideRestore func(Findings) (Decision, error)
+	// CheckRepetition fails unless the caller asks for the decision of the interrupted restore that would be published.
+	CheckRepetition func(Decision) error
+	// ConfigureCluster writes the settings that are not in the ledger to the built cluster's directory.
+	ConfigureCluster func(directory string, result *RestoreResult) error
 }
 
-// RestoreCluster creates a cluster whose ledger has the records of the backup in
-// directory, followed by one that suspends every mandate.
-//
-// The ledger continues from an earlier state, so it assigns positions, mandate
-// indexes, study IDs and round numbers a second time. The cluster therefore gets
-// a new ID and new keys: no signed payload, ticket, credential or node of the
-// previous cluster is valid in it.
-func RestoreCluster(ctx context.Context, directory string, options RestoreOptions) (*protocol.Cluster, *Manifest, error) {
-	manifest, err := LoadManifest(directory)
+// RestoreResult describes a restored cluster.
+type RestoreResult struct {
+	FormatVersion int `json:"format_version"`
+	Summary
+	Decision Decision `json:"decision"`
+	Verdict  Verdict  `json:"verdict"`
+	// Statement is nil if clients cannot follow Cluster.
+	Cluster   *protocol.Cluster `json:"cluster"`
+	Statement []byte            `json:"statement"`
+	// PreviousDirectory is the cluster directory of the previous cluster, or empty.
+	PreviousDirectory string `json:"previous_directory"`
+	// Registrars are those for whom grants wait.
+	Registrars []string `json:"registrars"`
+	// PreferredLeaders are the sites and ledgers of the previous leader preference that Cluster has.
+	PreferredLeaders []string `json:"preferred_leaders"`
+	// InformedNodes are those of the previous cluster that received Statement.
+	InformedNodes []string `json:"-"`
+}
+
+// RestoreCluster creates a cluster whose ledger has the records of all sources, followed by a Restore record.
+// It has a new ID and a new certificate authority, so no grant in transit, ticket or node of the previous cluster is valid in it.
+func RestoreCluster(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+	workDirectory := filepath.Join(options.OutputDirectory, workDirectoryName)
+	resultPath := filepath.Join(workDirectory, resultName)
+	names, err := durable.ListNames(options.OutputDirectory)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	r := &restorer{Manifest: manifest, directory: directory, startStage: options.StartStage}
-	cluster, err := provision.CreateCluster(options.ClusterDirectory, options.Nodes,
-		func(config *node.Config) error { return r.restoreReplica(ctx, config) }, slices.Concat(manifest.ListClusterIDs(), options.ReplacedIDs)...)
-	return cluster, manifest, err
-}
-
-type restorer struct {
-	*Manifest
-	directory  string
-	startStage StartStage
-	// firstDataDirectory is that of the replica that was rebuilt. The others are copies of it.
-	firstDataDirectory string
-	appliedIndex       uint64
-}
-
-func (r *restorer) restoreReplica(ctx context.Context, config *node.Config) (err error) {
-	if r.firstDataDirectory == "" {
-		r.firstDataDirectory, err = config.DataDirectory, r.rebuildReplica(ctx, config)
-	} else {
-		err = r.copyReplica(ctx, config)
+	if !hasFile(resultPath) && slices.ContainsFunc(names, func(name string) bool { return name != workDirectoryName }) {
+		return nil, fmt.Errorf("cluster directory %s is not empty, and is never overwritten: choose another with --cluster", options.OutputDirectory)
+	}
+	sources, err := OpenSources(ctx, options.SourceOptions)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(workDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	result := new(RestoreResult)
+	if err = jsonfile.ReadValue(resultPath, resultFormatVersion, result); errors.Is(err, fs.ErrNotExist) {
+		if result, err = sources.buildSuccessor(ctx, workDirectory, options); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(workDirectory))
+		}
+		err = jsonfile.WriteValue(resultPath, result, fileMode)
+	} else if err == nil {
+		err = options.CheckRepetition(result.Decision)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), r.appliedIndex)
+	if result.ClusterID != sources.ClusterID {
+		return nil, fmt.Errorf("%s has an interrupted restore of cluster %v, not of %v", options.OutputDirectory, result.ClusterID, sources.ClusterID)
+	}
+	if err := sources.publishSuccessor(ctx, workDirectory, result); errors.Is(err, errRestoredMeanwhile) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("the restored cluster is built, but not published: repeat the command: %w", err)
+	}
+	return result, os.RemoveAll(workDirectory)
 }
 
-func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err error) {
-	state, err := statemachine.Open(statemachine.Options{
-		Directory: filepath.Join(config.DataDirectory, storage.StateDirectoryName), Cluster: r.getInitialClusterID(), Logger: config.Logger,
-	})
+func (s *Sources) buildSuccessor(ctx context.Context, workDirectory string, options RestoreOptions) (*RestoreResult, error) {
+	mergedDirectory, builtDirectory := filepath.Join(workDirectory, mergedDirectoryName), filepath.Join(workDirectory, builtDirectoryName)
+	if err := errors.Join(os.RemoveAll(mergedDirectory), os.RemoveAll(builtDirectory)); err != nil {
+		return nil, err
+	}
+	merged, err := s.mergeInto(ctx, mergedDirectory, options.StartStage)
+	if err != nil && (!options.AcceptsDamage || !errors.Is(err, ErrSourceDamaged)) {
+		return nil, err
+	}
+	findings, err := s.collectFindings(ctx, merged, options)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, state.Close()) }()
-	models, err := r.rebuildState(ctx, r.directory, config.DataDirectory, state, r.startStage)
-	if err == nil {
-		err = state.DeleteModelReferences()
+	result := &RestoreResult{FormatVersion: resultFormatVersion, Summary: findings.Summary, Verdict: findings.Verdict, PreviousDirectory: s.ClusterDirectory}
+	if result.Decision, err = options.DecideRestore(findings); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return err
-	}
-	if err := state.AppendRestore(config.Cluster.ID, time.Now().UnixMilli()); err != nil {
-		return err
-	}
-	if r.appliedIndex, err = state.FlushEntries(ctx); err != nil {
-		return err
-	}
-	return r.restoreModels(ctx, config, state, models)
-}
-
-// restoreModels has a model store repair itself, with the backup as its only peer.
-func (r *restorer) restoreModels(ctx context.Context, config *node.Config, state *statemachine.Ledger, models []modelReference) error {
-	advance, modelsByVersion := r.startStage("models", len(models)), make(map[versionKey]modelReference, len(models))
-	for _, model := range models {
-		modelsByVersion[versionKey{model.studyID, model.version}] = model
-	}
-	fetchModel := func(ctx context.Context, studyID uint32, number uint64) ([]byte, error) {
-		defer advance(1)
-		if err := context.Cause(ctx); err != nil {
+	predecessor := provision.Predecessor{Cluster: merged.Cluster, ReplacedIDs: slices.Concat(findings.evidence.successors, options.DiscardedIDs)}
+	if result.Decision != Rehearse {
+		if err := s.fenceCluster(ctx, &findings, result.Decision, options); err != nil {
 			return nil, err
 		}
-		model, isListed := modelsByVersion[versionKey{studyID, number}]
-		if !isListed || r.isLost(model) {
-			return nil, modelstore.ErrMissing
-		}
-		return readModel(r.directory, model)
+		predecessor.RootPath, predecessor.Directory, predecessor.IsLogComplete = s.RootPath, s.ClusterDirectory, result.Decision == ReplaceComplete
 	}
-	store, err := modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: state, Archive: state, Logger: config.Logger,
-		IsSegmentLost: func(segment.Reference) bool { return r.CountLostSegments() > 0 },
-		ListPeers:     func() []modelstore.Peer { return []modelstore.Peer{fetchModel} }, CheckDiskSpace: func(int64) error { return nil },
-	})
+	builder := &replicaBuilder{Manifest: merged, directory: mergedDirectory, sources: s, restore: findings.newRecord(result.Decision, options), startStage: options.StartStage}
+	result.Cluster, result.Statement, err = provision.CreateSuccessor(builtDirectory, options.Nodes,
+		func(config *node.Config) error { return builder.restoreReplica(ctx, config) }, predecessor)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return store.RepairNewVersions(ctx)
+	result.Registrars = builder.registrars
+	if result.PreferredLeaders, err = s.findPreferredLeaders(ctx, result.Cluster); err != nil {
+		return nil, err
+	}
+	if err := provision.SaveInitialPreference(builtDirectory, result.Cluster, result.PreferredLeaders); err != nil {
+		return nil, err
+	}
+	return result, options.ConfigureCluster(builtDirectory, result)
 }
 
-func (r *restorer) copyReplica(ctx context.Context, config *node.Config) error {
-	advance := r.startStage("files of "+config.Name, -1)
-	skipFile := vfs.CloneSkip(func(string) bool {
-		advance(1)
-		return ctx.Err() != nil
-	})
-	for _, name := range []string{storage.StateDirectoryName, node.ModelDirectoryName} {
-		source, destination := filepath.Join(r.firstDataDirectory, name), filepath.Join(config.DataDirectory, name)
-		if _, err := vfs.Clone(vfs.Default, vfs.Default, source, destination, vfs.CloneSync, skipFile); err != nil {
-			return fmt.Errorf("copy %s: %w", source, err)
+func (f Findings) newRecord(decision Decision, options RestoreOptions) *fedfencev1.Restore {
+	restore := &fedfencev1.Restore{PreviousClusterId: f.Summary.ClusterID[:], RestoreTimeMs: time.Now().UnixMilli()}
+	if decision == ReplaceComplete {
+		restore.LogComplete, restore.Witnesses = true, f.Verdict.Witnesses
+		return restore
+	}
+	gapEndMs := restore.RestoreTimeMs
+	if options.MaxGap != nil {
+		gapEndMs = f.evidence.timeMs + options.MaxGap.Milliseconds()
+	}
+	seenVersions := make(map[uint32]*fedfencev1.LostModel)
+	for _, contact := range f.evidence.contacts {
+		gapEndMs = max(gapEndMs, contact.GetTimeMs())
+		for _, head := range contact.GetHeadVersions() {
+			if seen := seenVersions[head.GetStudyId()]; seen != nil {
+				seen.Version = max(seen.GetVersion(), head.GetVersion())
+			} else {
+				seenVersions[head.GetStudyId()], restore.SeenVersions = head, append(restore.SeenVersions, head)
+			}
 		}
 	}
-	return errors.Join(context.Cause(ctx), durable.SyncDirectory(config.DataDirectory))
+	restore.GapDurationMs, restore.Registrars = uint64(max(gapEndMs-f.evidence.timeMs, 0)), options.Registrars
+	restore.ReplacedClusterCount = uint32(len(f.evidence.successors))
+	return restore
+}
+
+// publishSuccessor can be repeated. The cluster file moves last, so a directory that has one is complete.
+func (s *Sources) publishSuccessor(ctx context.Context, workDirectory string, result *RestoreResult) error {
+	if result.Decision != Rehearse {
+		if err := s.recordSuccessor(ctx, result); err != nil {
+			return err
+		}
+	}
+	builtDirectory := filepath.Join(workDirectory, builtDirectoryName)
+	names, err := durable.ListNames(builtDirectory)
+	if index := slices.Index(names, node.ClusterFileName); index >= 0 {
+		names = append(slices.Delete(names, index, index+1), node.ClusterFileName)
+	}
+	for ; err == nil && len(names) > 0; names = names[1:] {
+		err = durable.RenameFile(filepath.Join(builtDirectory, names[0]), filepath.Join(workDirectory, "..", names[0]))
+	}
+	if err == nil && result.Statement != nil {
+		result.InformedNodes = announceSuccessor(ctx, s.Cluster, result.Statement)
+	}
+	return cmp.Or(err, context.Cause(ctx))
 }

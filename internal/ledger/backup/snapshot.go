@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,7 +71,7 @@ func readSnapshotFile(directory, hash string) ([]byte, error) {
 	path := getSnapshotPath(directory, hash)
 	data, err := os.ReadFile(path)
 	if err == nil && fmt.Sprintf("%x", sha256.Sum256(data)) != hash {
-		return nil, fmt.Errorf("backup is damaged: %s does not match its hash", path)
+		return nil, fmt.Errorf("%w: %s does not match its hash", errDamaged, path)
 	}
 	return data, err
 }
@@ -150,7 +149,7 @@ func (s *Snapshot) verifyState(directory string) (path string, err error) {
 	path = getSnapshotPath(directory, s.StateHash)
 	hash, err := hashFile(path)
 	if err == nil && hash != s.StateHash {
-		return "", fmt.Errorf("backup is damaged: %s does not match its hash", path)
+		return "", fmt.Errorf("%w: %s does not match its hash", errDamaged, path)
 	}
 	return path, err
 }
@@ -206,13 +205,13 @@ func (s *Snapshot) importState(directory string, state *statemachine.Ledger) err
 }
 
 // runWithState calls run with an empty, temporary ledger in the locked backup directory.
-func runWithState(directory string, cluster protocol.ClusterID, run func(*statemachine.Ledger) error) error {
+func runWithState(directory string, cluster *protocol.Cluster, run func(*statemachine.Ledger) error) error {
 	stateDirectory := filepath.Join(directory, replicaCopyName, "rebuilt")
-	state, err := statemachine.Open(statemachine.Options{Directory: stateDirectory, Cluster: cluster, Logger: slog.Default()})
+	state, err := openState(stateDirectory, cluster)
 	if err == nil {
 		err = errors.Join(run(state), state.Close())
 	}
 	err = errors.Join(err, os.RemoveAll(stateDirectory))
-	_ = os.Remove(filepath.Dir(stateDirectory)) // It stays while ExtendFromReplica uses it.
+	_ = os.Remove(filepath.Dir(stateDirectory)) // It stays while mergeReplica uses it.
 	return err
 }

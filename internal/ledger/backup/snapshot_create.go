@@ -22,7 +22,7 @@ import (
 )
 
 // addSnapshot continues the backup at the current state of origin, which has lost some of the records before it.
-func (m *Manifest) addSnapshot(ctx context.Context, directory string, origin source) (err error) {
+func (m *Manifest) addSnapshot(ctx context.Context, directory string, origin stateSource) (err error) {
 	snapshot, path := &Snapshot{Previous: m.Snapshot}, getSnapshotPath(directory, "download")
 	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
@@ -36,7 +36,7 @@ func (m *Manifest) addSnapshot(ctx context.Context, directory string, origin sou
 	if err := durable.RenameFile(path, getSnapshotPath(directory, snapshot.StateHash)); err != nil {
 		return err
 	}
-	return runWithState(directory, m.Cluster.ID, func(state *statemachine.Ledger) error {
+	return runWithState(directory, m.Cluster, func(state *statemachine.Ledger) error {
 		if err := snapshot.completeFiles(ctx, directory, state, origin.fetchSegment); err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (m *Manifest) addSnapshot(ctx context.Context, directory string, origin sou
 // checkSnapshot requires that state continues the backup, as far as the lost records let it tell.
 func (m *Manifest) checkSnapshot(directory string, state *statemachine.Ledger) error {
 	if state.GetState().Position <= m.Position {
-		return m.newDivergenceError(directory)
+		return newDivergenceError(directory, m.Position)
 	}
 	expected, err := m.readRecord(directory, m.Position)
 	if err != nil || expected == nil {
@@ -65,7 +65,7 @@ func (m *Manifest) checkSnapshot(directory string, state *statemachine.Ledger) e
 	return readUnlessLost(directory, state, func() error {
 		records, err := state.ListRecords(m.Position-1, m.Position, bufferBytes)
 		if err == nil && !proto.Equal(records[0], expected) {
-			return m.newDivergenceError(directory)
+			return newDivergenceError(directory, m.Position)
 		}
 		return err
 	})
@@ -207,12 +207,12 @@ func listSnapshotModels(directory string, state *statemachine.Ledger) (models []
 
 // recoverSegments copies the segments that earlier sources lacked. It replaces m.Snapshot if it finds one.
 func (m *Manifest) recoverSegments(ctx context.Context, directory string, fetch segmentSource) (err error) {
-	m.Snapshot, err = m.Snapshot.recoverSegments(ctx, directory, m.Cluster.ID, fetch)
+	m.Snapshot, err = m.Snapshot.recoverSegments(ctx, directory, m.Cluster, fetch)
 	return err
 }
 
 // recoverSegments returns s, which may be nil, unless it or a previous snapshot gains a segment.
-func (s *Snapshot) recoverSegments(ctx context.Context, directory string, cluster protocol.ClusterID, fetch segmentSource) (*Snapshot, error) {
+func (s *Snapshot) recoverSegments(ctx context.Context, directory string, cluster *protocol.Cluster, fetch segmentSource) (*Snapshot, error) {
 	if s == nil || len(s.LostSegments) == 0 {
 		return s, nil
 	}

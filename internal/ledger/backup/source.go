@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"slices"
-
-	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -27,19 +26,32 @@ const maxAttemptCount = 30
 type source interface {
 	// exportRecords passes every committed record after afterPosition to handle, in order. It may fail with errRecordsLost.
 	exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error
+	modelSource
+	stateSource
+}
+
+type modelSource interface {
 	// fetchModel returns modelstore.ErrMissing if the source has no intact copy.
 	fetchModel(ctx context.Context, model modelReference) ([]byte, error)
+}
+
+// stateSource supplies a snapshot.
+type stateSource interface {
 	// exportState writes the output of statemachine.Ledger.ExportCheckpoint for the committed records to path.
 	exportState(ctx context.Context, path string) error
 	// fetchSegment is a segmentSource.
 	fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error)
 }
 
-// UpdateDirectory brings the backup in directory, which may be missing or empty, to a
+// UpdateUnencryptedBackup brings the backup in directory, which may be missing or empty, to a
 // position at or after every write acknowledged before the call. auditor must have that role.
-func UpdateDirectory(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
+func UpdateUnencryptedBackup(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
 	return updateManifest(directory, auditor.Cluster(), func(manifest *Manifest) error {
-		return manifest.addContent(ctx, directory, auditor.Cluster(), clusterSource{auditor: auditor, manifest: manifest}, startStage)
+		origin := clusterSource{auditor: auditor, lostModels: manifest.LostModels}
+		for snapshot := manifest.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
+			origin.lostSegments = append(origin.lostSegments, snapshot.LostSegments...)
+		}
+		return manifest.addContent(ctx, directory, auditor.Cluster(), origin, startStage)
 	})
 }
 
@@ -69,7 +81,7 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 		if err := m.newCandidateStore(directory, models).resolveCandidates(); err != nil {
 			return err
 		}
-		// VerifyFiles checks the content of the others.
+		// verifyFiles checks the content of the others.
 		models = slices.DeleteFunc(models, func(model modelReference) bool {
 			_, err := os.Stat(getModelPath(directory, model.hash))
 			return err == nil && !m.isLost(model)
@@ -81,17 +93,18 @@ func (m *Manifest) addContent(ctx context.Context, directory string, cluster *pr
 // clusterSource is a running cluster.
 type clusterSource struct {
 	auditor *client.Client
-	// manifest names what an earlier run found lost. Any failure leaves that lost, so that the backup of consent proceeds.
-	manifest *Manifest
+	// lostModels and lostSegments are what an earlier run found lost. Any failure leaves that lost, so that the backup of consent proceeds.
+	lostModels   []string
+	lostSegments []segment.Reference
 }
 
 // callServers returns errLost if call fails for a lost file. One attempt at each server identifies that, without the delays of the retries.
 func (s clusterSource) callServers(ctx context.Context, wasLost bool, errLost error, call func(client.CallOption) error) error {
 	err := call(client.MaxAttempts(len(s.auditor.Cluster().ListServers().Ledgers)))
-	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && !wasLost && !isDataLoss(err) {
+	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && !wasLost && !client.IsDataLoss(err) {
 		err = call(client.MaxAttempts(maxAttemptCount))
 	}
-	if err != nil && ctx.Err() == nil && (wasLost || isDataLoss(err)) {
+	if err != nil && ctx.Err() == nil && (wasLost || client.IsDataLoss(err)) {
 		return errLost
 	}
 	return err
@@ -114,11 +127,7 @@ func (s clusterSource) exportState(ctx context.Context, path string) error {
 
 func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error) {
 	var data bytes.Buffer
-	wasLost := false
-	for snapshot := s.manifest.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
-		wasLost = wasLost || slices.Contains(snapshot.LostSegments, reference)
-	}
-	err := s.callServers(ctx, wasLost, fs.ErrNotExist, func(attempts client.CallOption) error {
+	err := s.callServers(ctx, slices.Contains(s.lostSegments, reference), fs.ErrNotExist, func(attempts client.CallOption) error {
 		return s.auditor.ExportSnapshot(ctx, reference.Hash[:], func(download func(io.Writer) error) error {
 			data.Reset()
 			return download(&data)
@@ -131,16 +140,10 @@ func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Refer
 }
 
 func (s clusterSource) fetchModel(ctx context.Context, model modelReference) (data []byte, err error) {
-	err = s.callServers(ctx, s.manifest.isLost(model), modelstore.ErrMissing, func(attempts client.CallOption) error {
+	err = s.callServers(ctx, slices.Contains(s.lostModels, hex.EncodeToString(model.hash[:])), modelstore.ErrMissing, func(attempts client.CallOption) error {
 		response, err := s.auditor.GetModel(ctx, model.studyID, model.version, attempts)
 		data = response.GetModel()
 		return err
 	})
 	return data, err
-}
-
-// isDataLoss needs that code from only one server, which gives it after all replicas have answered.
-func isDataLoss(err error) bool {
-	unavailable, ok := errors.AsType[*client.UnavailableError](err)
-	return ok && slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) == connect.CodeDataLoss })
 }

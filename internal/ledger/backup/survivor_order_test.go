@@ -21,6 +21,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
@@ -179,10 +180,10 @@ type restoredHistory struct {
 }
 
 func readRestoredHistory(t *testing.T, directory string) restoredHistory {
-	manifest, err := VerifyFiles(t.Context(), directory, ignoreStage)
+	manifest, err := verifyFiles(t.Context(), directory, ignoreStage)
 	require.NoError(t, err)
 	history := restoredHistory{Position: manifest.Position}
-	require.NoError(t, runWithState(t.TempDir(), manifest.getInitialClusterID(), func(state *statemachine.Ledger) error {
+	require.NoError(t, runWithState(t.TempDir(), manifest.getInitialCluster(), func(state *statemachine.Ledger) error {
 		_, err := manifest.rebuildState(t.Context(), directory, t.TempDir(), state, ignoreStage)
 		require.NoError(t, err)
 		for position := range manifest.Position {
@@ -206,6 +207,7 @@ func readRestoredHistory(t *testing.T, directory string) restoredHistory {
 }
 
 func TestGeneratedSurvivorsGiveOneResultInEveryOrderAndRepetition(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -225,7 +227,7 @@ func TestGeneratedSurvivorsGiveOneResultInEveryOrderAndRepetition(t *testing.T) 
 			for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}, slices.Concat(random.Perm(3), random.Perm(3))} {
 				directory := t.TempDir()
 				for _, index := range order {
-					_, err := ExtendFromReplica(t.Context(), directory, cluster.Ledgers[index], ignoreStage)
+					_, err := mergeReplica(t.Context(), directory, cluster.Ledgers[index], ignoreStage)
 					require.NoError(t, err, order)
 				}
 				results = append(results, readRestoredHistory(t, directory))
@@ -241,7 +243,7 @@ func TestGeneratedSurvivorsGiveOneResultInEveryOrderAndRepetition(t *testing.T) 
 func TestBackupFailsWithoutAnyFileOfItsSnapshot(t *testing.T) {
 	cluster, directory, random := nodetest.NewCluster(t, 1, 1), t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	generatedSurvivor{704, 100, func() bool { return random.IntN(3) > 0 }}.writeReplica(t, cluster.Ledgers[0], generateLog(t, cluster.Description.ID))
-	_, err := ExtendFromReplica(t.Context(), directory, cluster.Ledgers[0], ignoreStage)
+	_, err := mergeReplica(t.Context(), directory, cluster.Ledgers[0], ignoreStage)
 	require.NoError(t, err)
 	paths, err := filepath.Glob(getSnapshotPath(directory, "*"))
 	require.NoError(t, err)
@@ -269,7 +271,7 @@ func TestStagedDerivationAndInitialModelWaitForTheirRecords(t *testing.T) {
 	writeModelFile(t, cluster.Ledgers[1], formatRoundPath(round, round)+"-00.derivation1", derivation)
 	writeModelFile(t, cluster.Ledgers[1], formatRoundPath(round, 2*round), generateModel(2*round))
 	for _, config := range cluster.Ledgers {
-		_, err := ExtendFromReplica(t.Context(), directory, config, ignoreStage)
+		_, err := mergeReplica(t.Context(), directory, config, ignoreStage)
 		require.NoError(t, err)
 	}
 	for _, version := range []uint64{0, round} {

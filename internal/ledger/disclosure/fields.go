@@ -19,6 +19,8 @@ const (
 	participation
 	// mandateIndexes fields go to reviewers and auditors.
 	mandateIndexes
+	// secret fields go to no caller.
+	secret
 )
 
 // fieldNames classifies every field of every message that Filter takes, by message name. Before adding a field
@@ -27,27 +29,34 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	"Study": {
 		public: `id name title owner terms config state start_time_ms parameter_count epoch coordinator head_version head_model_hash
 			last_round review_state owner_revoked owner_expiry_ms benchmark_cluster next_config excluded_patient_count
-			compensation_reserved privacy_budgets_spent head_trained counts_withheld`,
-		readerOnly:    "pending_terms pending_config pending_query initial_query last_review",
+			compensation_reserved privacy_budgets_spent head_trained counts_withheld lost_charge resume_version skipped_version_count`,
+		readerOnly:    "pending_terms pending_config pending_query initial_query last_review useful_share",
 		participation: "compensation_paid",
+		secret:        "threshold_seed",
 	},
 	"Round": {
 		public: `study_id number state terms parent_version parent_model_hash open_position open_time_ms close_time_ms
 			end_position end_time_ms query estimates_count`,
 		readerOnly:    "clipped_share contributor_estimate",
 		participation: "counts abort_reason",
+		secret:        "plan arrivals",
 	},
 	"Version": {
 		readerOnly: `study_id number round terms_version model_hash parent_model_hash open_position pinned_position publish_time_ms
-			charge config source_version query_kind contributor_estimate manifest_commitment`,
+			charge config source_version query_kind contributor_estimate manifest_commitment skipped`,
 		participation:  "contributor_count total_weight",
 		mandateIndexes: "manifest",
 	},
-	"RoundCounts":   {participation: "selected accepted excluded publish_attempts expired refused outliers"},
+	"RoundPlan": {secret: `due_time_ms cohort_size covered_count level rate invitation_rate min_turn_count
+		is_first is_shrinking needs_full_recall has_shortage has_long_window allowance_ms`},
+	"RoundArrivals": {secret: "selected_count windowed_count vacancy_turn_count surplus_count"},
+	"RoundCounts":   {participation: "selected accepted excluded publish_attempts expired refused outliers lost accepted_alone lost_shares"},
 	"RefusalCount":  {participation: "code count"},
 	"MandateCounts": {readerOnly: "total", participation: "covering signature_required budget_exhausted excluded ended"},
+	"DeviceCount":   {readerOnly: "state column value margin"}, // Package devicecount randomizes them with Study.counts_withheld.
 	"CountEstimate": {readerOnly: "value margin"},
-	"ClippedShare":  {readerOnly: "value margin"},
+	"ClippedShare":  {readerOnly: "value margin useful_share"},
+	"UsefulShare":   {readerOnly: "pauses_study pause_count", participation: "value margin evidence"},
 	"Diagnostic":    {readerOnly: "code message blocking"},
 	"Review":        {readerOnly: "study_id decision terms_hash editorial comment config"},
 	"Query":         {public: "kind value_count persistent position", readerOnly: "definition"},
@@ -55,15 +64,16 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 		consent_position approval_position approval_time_ms editorial`},
 	"RoundConfig": {public: `duration_ms cohort_size min_contributor_count clip_norm max_weight version_limit fed_adam max_scale_exponent
 		statistic_count reports_clipping target_clipped_share max_weight_share device_learning_rate compensation_budget reserves_query_cost`},
-	"FedAdam":     {public: "learning_rate beta1 beta2 tau decay_versions"},
+	"FedAdam":     {public: "learning_rate beta1 beta2 tau decay_versions damps_reversals"},
 	"Scope":       {public: "purpose fields compensation currency"},
 	"Privacy":     {public: "budget charge"},
-	"ClusterInfo": {public: "time_ms cluster_version benchmark"},
+	"ClusterInfo": {public: "time_ms cluster_version benchmark awaits_reconciliation"},
 
-	"AmendTermsResponse": {public: "study", participation: "covering_count uncovered_count editorial_uncovered_count"},
+	"AmendTermsResponse":         {public: "study", participation: "covering_count uncovered_count editorial_uncovered_count"},
+	"ReportDeviceStatusResponse": {public: "is_deferred"},
 	"GetRoundProgressResponse": {
 		readerOnly: `study time_ms unreachable_aggregator_count uploads_withheld mandates ready_aggregator_count
-			diagnostics follows_restore lacks_disk_space`,
+			diagnostics follows_restore lacks_disk_space device_counts`,
 		participation: "counts cohort_capacity",
 	},
 	"CreateStudyResponse":     {public: "study"},

@@ -84,3 +84,13 @@ func TestResponsesDependOnOnePatientOnlyForOversightRoles(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCallerGetsTheThresholdSeed(t *testing.T) {
+	study := &fedfencev1.Study{Id: 1, Owner: "owner", ThresholdSeed: []byte("seed")}
+	for _, role := range []pki.Role{pki.RoleResearcher, pki.RoleOperator, pki.RoleReviewer, pki.RoleAuditor} {
+		filter := Filter{pki.Identity{Role: role, Name: "owner"}, func(uint32) (*fedfencev1.Study, bool, error) { return study, true, nil }}
+		filtered, err := FilterMessage(filter, study)
+		require.NoError(t, err)
+		require.Empty(t, filtered.GetThresholdSeed(), role)
+	}
+}

@@ -164,6 +164,9 @@ func DeriveModel(fileSystem vfs.FS, directory string, study *fedfencev1.Study, v
 // rebuildModel returns a version's model from other local files: a rollback's source, or a derivation and its parent.
 func (s *Store) rebuildModel(version *fedfencev1.Version) ([]byte, error) {
 	studyID := version.GetStudyId()
+	if isSkipped(version) {
+		return []byte{}, nil
+	}
 	if version.SourceVersion != nil {
 		return s.ReadLocal(studyID, version.GetSourceVersion())
 	}

@@ -37,10 +37,20 @@ func parseRound(name string) (uint64, bool) {
 	return round, err == nil
 }
 
+// isSkipped reports whether a restore has skipped the version, which then has a model of no bytes.
+func isSkipped(version *fedfencev1.Version) bool {
+	emptyHash := sha256.Sum256(nil)
+	return string(version.GetModelHash()) == string(emptyHash[:])
+}
+
 // getRollbackPath names a copy of the source's file, because that file may be evicted while the rollback is the head.
 func (s *Store) getRollbackPath(version *fedfencev1.Version) string {
+	number := version.GetNumber()
+	if isSkipped(version) {
+		number = 0 // They can be many, so they share one empty file.
+	}
 	return s.config.FS.PathJoin(s.config.Directory, "studies", strconv.FormatUint(uint64(version.GetStudyId()), 10),
-		"rollbacks", fmt.Sprintf("%d-%x", version.GetNumber(), version.GetModelHash()))
+		"rollbacks", fmt.Sprintf("%d-%x", number, version.GetModelHash()))
 }
 
 func (s *Store) getInitialDirectory() string {

@@ -186,11 +186,38 @@ func (s *Store) RepairHeadModels(ctx context.Context) error {
 // earlier call has covered. If it returns nil, the store holds every model that
 // the ledger had applied at the time of the call and that any replica holds.
 func (s *Store) RepairNewVersions(ctx context.Context) error {
+	studies := s.config.Ledger.ListStudies()
+	for _, study := range studies {
+		s.copyPeerModels(ctx, study)
+	}
 	var firstErr error
-	for _, study := range s.config.Ledger.ListStudies() {
+	for _, study := range studies {
 		firstErr = cmp.Or(firstErr, s.repairStudy(ctx, study))
 	}
 	return firstErr
+}
+
+// copyPeerModels fetches the models that the peers have, so that no model waits behind one that needs an answer
+// of the object store. It concludes nothing from a failure, which repairStudy meets again and reports.
+func (s *Store) copyPeerModels(ctx context.Context, study *fedfencev1.Study) {
+	if s.config.Objects == nil || s.config.CheckDiskSpace(0) != nil {
+		return
+	}
+	for _, page := range s.listFilePages(study.GetId(), s.getProgress(study.GetId()).NextVersion, study.GetHeadVersion()+1) {
+		models, _ := s.listKnownModels(study, page.first, int(page.count)) // Only the object store may have the page's rows.
+		models = slices.DeleteFunc(models, func(model committedModel) bool { return !s.needsLocalCopy(model) })
+		if s.forEachAbsentModel(ctx, study, models, func(ctx context.Context, model committedModel) error {
+			data, err := s.fetchFromPeers(ctx, model)
+			if err == nil {
+				return s.storeFetchedModel(model, data)
+			} else if errors.Is(err, ErrMissing) {
+				return nil
+			}
+			return err
+		}) != nil {
+			return
+		}
+	}
 }
 
 // RepairLastVersions fetches the missing models of each study from its head down to firstVersions[study ID].
@@ -212,6 +239,10 @@ func (s *Store) RepairLastVersions(ctx context.Context, firstVersions map[uint32
 }
 
 func (s *Store) repairModels(ctx context.Context, study *fedfencev1.Study, models []committedModel) error {
+	return s.forEachAbsentModel(ctx, study, models, func(ctx context.Context, model committedModel) error { return s.repairModel(ctx, model, 0) })
+}
+
+func (s *Store) forEachAbsentModel(ctx context.Context, study *fedfencev1.Study, models []committedModel, fetch func(context.Context, committedModel) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(min(1+maxParallelFetchBytes/getModelSize(study), maxParallelFetches))
 	for _, model := range models {
@@ -219,7 +250,7 @@ func (s *Store) repairModels(ctx context.Context, study *fedfencev1.Study, model
 			break
 		}
 		if isStored, _ := s.ensureStored(model); !isStored {
-			group.Go(func() error { return s.repairModel(groupCtx, model, 0) })
+			group.Go(func() error { return fetch(groupCtx, model) })
 		}
 	}
 	return cmp.Or(group.Wait(), ctx.Err())

@@ -227,8 +227,7 @@ type retainingObjectStore struct{ *objectstoretest.MemoryStore }
 
 func (retainingObjectStore) IsRetainedLocally(int64) bool { return true }
 
-// This is an expected failure: it passes while journal/bugs/lost-model-and-bucket-outage-stop-recovery.md is open.
-func TestKnownBugLostModelStopsTheRepairWhileTheObjectStoreFails(t *testing.T) {
+func TestRepairPassesALostModelWhileTheObjectStoreFails(t *testing.T) {
 	source := newStudyFixture(t)
 	for index := range repairPageSize {
 		source.publishModel([]byte{byte(index)})
@@ -238,8 +237,9 @@ func TestKnownBugLostModelStopsTheRepairWhileTheObjectStoreFails(t *testing.T) {
 	f.peers, f.config.Objects = []Peer{source.fetchModel}, retainingObjectStore{objects}
 	f.config.IsLossAccepted = func(_ uint32, version uint64) bool { return version == 1 }
 	require.ErrorIs(t, f.RepairNewVersions(t.Context()), objectstore.ErrUnreachable)
-	_, err := f.ReadLocal(studyID, repairPageSize)
-	require.ErrorIs(t, err, ErrMissing, "if the later models are now copied, update lost-model-and-bucket-outage-stop-recovery.md")
+	f.requireLocalModel(repairPageSize, []byte{repairPageSize - 1})
+	require.False(t, f.IsLost(studyID, 1))
+	require.Positive(t, f.CountMissingModels())
 
 	objects.IsUnreachable = false
 	require.NoError(t, f.RepairNewVersions(t.Context()))

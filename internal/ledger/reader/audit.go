@@ -22,7 +22,8 @@ const AuditNotice = "Revocation stops future contributions. It does not erase pa
 
 // RestoreNotice is part of the audit of each patient whom a restore affected.
 const RestoreNotice = "This ledger was restored from a backup, and what happened after the backup is not in this audit. " +
-	"A revocation may have been lost, so every mandate was suspended. Nothing trains on your data until you grant again."
+	"A revocation may have been lost, so every mandate was suspended. Nothing trains on your data until you grant again. " +
+	"Your spent privacy budget may include rounds that could have run after the backup."
 
 const (
 	// DefaultFirstPageSize keeps the cost of the usual request, for the totals and the
@@ -76,6 +77,11 @@ func (r *Reader) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 		if err := a.readEvents(ctx, token.windowStart, r.Limits.AuditWindowSize); err != nil {
 			return nil, err
 		}
+		if len(encodedToken) == 0 {
+			if err := a.addDevices(); err != nil {
+				return nil, err
+			}
+		}
 		if len(encodedToken) == 0 && a.nextWindowStart != 0 && cluster.ClusterVersion > 1 {
 			token.state = newFirstPageState(s.Patient, a.timeMs)
 		}
@@ -108,8 +114,6 @@ type audit struct {
 	// nextWindowStart is 0 in the last window.
 	nextWindowStart          uint64
 	allowsUnavailableRecords bool
-	// listsUnavailableGrants keeps a mandate whose grant is unavailable. It has its contributions, but no signed field.
-	listsUnavailableGrants bool
 }
 
 func newAudit(reader *Snapshot, patient protocol.PatientID, position uint64, timeMs int64) *audit {
@@ -131,11 +135,14 @@ func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) 
 // readEvents lists the first size events from startPosition.
 // It reads later events only to find the ends of those mandates.
 func (a *audit) readEvents(ctx context.Context, startPosition uint64, size int) error {
+	var listedPosition uint64
 	return a.scanEvents(startPosition, a.response.Position+1, func(position uint64, event schema.ConsentEvent) error {
 		if err := errors.Join(a.endMandates(position, event), ctx.Err()); err != nil {
 			return err
 		}
-		if len(a.response.Mandates)+len(a.response.Revocations) < size {
+		// The events of one device removal share a position, and so a window.
+		if len(a.response.Mandates)+len(a.response.Revocations) < size || position == listedPosition {
+			listedPosition = position
 			return a.addEvent(position, event)
 		}
 		a.nextWindowStart = cmp.Or(a.nextWindowStart, position)
@@ -180,7 +187,7 @@ func (a *audit) scanEvents(startPosition, endPosition uint64, visit func(positio
 			if err != nil {
 				return err
 			}
-			return visit(binary.BigEndian.Uint64(k[len(k)-8:]), event)
+			return visit(binary.BigEndian.Uint64(k[1+schema.PatientIDSize:]), event)
 		})
 	}
 	for _, event := range a.reader.Patient.Events {
@@ -262,13 +269,12 @@ func (a *audit) addMandate(record *fedfencev1.Record, studyID uint32) (err error
 		study = &studyAudit{reader: a.reader, study: a.reader.GetStudy(studyID), firstGrantPosition: record.Position}
 		a.studies[studyID] = study
 	}
-	grant := &protocol.Grant{Study: studyID}
-	if record.Command.GetKind() != nil {
-		if grant, err = schema.ParseRecordedPayload[*protocol.Grant](record.Command.GetGrant()); err != nil {
-			return err
-		}
-	} else if !a.listsUnavailableGrants {
+	if record.Command.GetKind() == nil {
 		return nil // The mandate has ended: the grant of any other stays in the database.
+	}
+	grant, err := schema.ParseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
+	if err != nil {
+		return err
 	}
 	mandate := &fedfencev1.AuditMandate{
 		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ConvertScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
@@ -305,20 +311,27 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 		if protocol.PublicKey(record.Command.GetRotateKey().PublicKey).IsDisabled() {
 			kind = fedfencev1.RevocationKind_REVOCATION_KIND_KEY_DISABLED
 		}
-	case *fedfencev1.Command_Revocation:
-		var revocation *protocol.Revocation
-		if revocation, err = schema.ParseRecordedPayload[*protocol.Revocation](record.Command.GetRevocation()); err != nil {
+	case *fedfencev1.Command_Revocation, *fedfencev1.Command_DeviceRemoval:
+		payload, err := schema.ParseRecordedPayload[protocol.Payload](cmp.Or(record.Command.GetRevocation(), record.Command.GetDeviceRemoval()))
+		if err != nil {
 			return err
 		}
-		if nonce = revocation.Nonce[:]; revocation.IsByDevice() {
+		nonce = new(payload.GetHeader().Nonce)[:]
+		if revocation, ok := payload.(*protocol.Revocation); ok && revocation.IsByDevice() {
 			kind = fedfencev1.RevocationKind_REVOCATION_KIND_DEVICE
+		} else if record.Command.GetDeviceRemoval() != nil {
+			kind = fedfencev1.RevocationKind_REVOCATION_KIND_DEVICE_REMOVAL
 		}
 	case *fedfencev1.Command_Restore:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE
 		record.Ended, err = a.listSuspendedMandates(record.Position)
 	}
+	if studyID != protocol.AllStudies { // A device removal has one event for each study.
+		record.Ended = slices.DeleteFunc(record.Ended, func(ended *fedfencev1.MandateRef) bool { return ended.StudyId != studyID })
+	}
 	a.response.Revocations = append(a.response.Revocations, &fedfencev1.AuditRevocation{
 		Kind: kind, StudyId: studyID, Position: record.Position, TimeMs: record.TimeMs, Ended: record.Ended, Nonce: nonce,
+		LacksCharges: record.Command.GetRestore() != nil && len(record.Command.GetRestore().Registrars) == 0,
 	})
 	return err
 }

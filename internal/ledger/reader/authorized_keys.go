@@ -35,6 +35,9 @@ func findKeyAuthorization(reader pebble.Reader, patient protocol.PatientID, posi
 // addKeys adds the patient key and the authorized keys to the first page of an audit.
 func (a *audit) addKeys() (err error) {
 	a.response.PatientKey = a.reader.Patient.Key
+	if a.response.KeyPosition, err = schema.ReadKeyPosition(a.reader, a.patient, a.reader.Patient.KeyGeneration); err != nil {
+		return err
+	}
 	a.response.AuthorizedKeys, err = schema.ListAuthorizedKeys(a.reader, schema.GetAuthorizedKeyPrefix(a.patient))
 	return err
 }

@@ -46,6 +46,9 @@ func (a *audit) readContributions(ctx context.Context, pageSize int, token pageT
 		if err := study.startContributions(ctx, token.position); err != nil {
 			return err
 		}
+		if study.current != nil && len(token.cursors) == 0 && study.mandates[len(study.mandates)-1].State == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+			study.mandates[len(study.mandates)-1].LastContributionTimeMs = study.current.PublishTimeMs
+		}
 	}
 	for {
 		studies = slices.DeleteFunc(studies, func(study *studyAudit) bool { return study.current == nil })

@@ -30,8 +30,8 @@ type Source interface {
 	ReadSnapshot(patient *protocol.PatientID, read func(*Snapshot) error) error
 	// CountGrants returns the number of mandates that were ever granted in each study, in the order of their IDs.
 	CountGrants() []uint32
-	// SetFirstIndexes sets each first_index_offset, which never changes and which no row has.
-	SetFirstIndexes(granted []*fedfencev1.ViewMandate) error
+	// ConvertToFirstIndexOffsets replaces each mandate index with its first_index_offset, which never changes and which no row has.
+	ConvertToFirstIndexOffsets(studyID uint32, indexes []uint32) error
 }
 
 // Summary is the in-memory part of a snapshot. It stays valid after the snapshot's end.
@@ -71,6 +71,7 @@ func (s *Snapshot) Get(k []byte) ([]byte, io.Closer, error) {
 // Caches hold immutable values for all snapshots of one database. The zero value is empty.
 type Caches struct {
 	recentEffects recentEffects
+	mandateBlocks blockCache
 	// Without these, an audit would decode up to 63 manifests per study, at a cost that grows with the study's size.
 	summaries versionCache[versionSummary]
 	manifests versionCache[*roaring.Bitmap]
@@ -94,11 +95,13 @@ type Limits struct {
 	MinSnapshotBacklog uint64
 	// CachedEffectCount is the number of records that stay decoded besides those of the stream's last read.
 	CachedEffectCount uint64
+	// MandateBlockLength is the number of mandate indexes that one block of a snapshot spans.
+	MandateBlockLength uint32
 }
 
 // New returns a Reader with the default limits.
 func New(source Source) *Reader {
-	return &Reader{source, math.MaxInt, Limits{AuditWindowSize: 1000, MessageBytes: 256 << 10, MinSnapshotBacklog: 10_000, CachedEffectCount: 16_384}}
+	return &Reader{source, math.MaxInt, Limits{AuditWindowSize: 1000, MessageBytes: 256 << 10, MinSnapshotBacklog: 10_000, CachedEffectCount: 16_384, MandateBlockLength: 8192}}
 }
 
 // LimitRowBytes returns a Reader whose reads each fail with ErrRowBytes once they have looked up more than maxBytes of rows.

@@ -15,18 +15,21 @@ import (
 )
 
 // DescribeConsentEvent returns the content of a receipt, without the record, for
-// the patient's grant, revocation or key authorization at position. It returns ErrNotFound for
+// the patient's signed write or revocation at position. It returns ErrNotFound for
 // every other position, whatever its record is.
 func (r *Reader) DescribeConsentEvent(ctx context.Context, patient protocol.PatientID, position uint64) (*fedfencev1.ReceiptContent, error) {
-	return readSnapshot(r, nil, func(reader *Snapshot) (*fedfencev1.ReceiptContent, error) {
+	return readSnapshot(r, &patient, func(reader *Snapshot) (*fedfencev1.ReceiptContent, error) {
 		var event schema.ConsentEvent
 		err := schema.ReadRow(reader, schema.GetHistoryKey(patient, position), func(value []byte) (err error) {
 			event, err = schema.ParseConsentEvent(value)
 			return err
 		})
 		if errors.Is(err, schema.ErrNotFound) {
-			if err = findKeyAuthorization(reader, patient, position); err == nil {
-				return new(fedfencev1.ReceiptContent), nil
+			if err = findKeyAuthorization(reader, patient, position); errors.Is(err, schema.ErrNotFound) {
+				err = findDeviceWrite(reader, patient, position)
+			}
+			if err == nil {
+				return describeEndedStudies(ctx, reader, patient, position, r.Limits.AuditWindowSize)
 			}
 		}
 		if err != nil {
@@ -48,6 +51,16 @@ func (r *Reader) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 			content.LastVersions, err = listLastVersions(ctx, reader, patient, event.Study, position, r.Limits.AuditWindowSize)
 		}
 		return content, err
+	})
+}
+
+// describeEndedStudies lists the last versions of the studies in which a device removal at position ended a mandate.
+func describeEndedStudies(ctx context.Context, reader *Snapshot, patient protocol.PatientID, position uint64, windowSize int) (*fedfencev1.ReceiptContent, error) {
+	content := new(fedfencev1.ReceiptContent)
+	return content, schema.ScanHistory(reader, schema.GetHistoryKey(patient, position), func(_ protocol.PatientID, _ uint64, event schema.ConsentEvent) error {
+		lastVersions, err := listLastVersions(ctx, reader, patient, event.Study, position, windowSize)
+		content.LastVersions = append(content.LastVersions, lastVersions...)
+		return err
 	})
 }
 

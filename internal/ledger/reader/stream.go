@@ -28,10 +28,9 @@ func (r *Reader) SendChanges(ctx context.Context, afterPosition uint64, send fun
 	}
 	backlogCount := h.Position - min(afterPosition, h.Position)
 	if afterPosition == 0 || afterPosition < h.ArchivedPosition || backlogCount >= r.Limits.MinSnapshotBacklog && backlogCount > r.countAllGrants() {
-		if err := stream.addSnapshot(ctx, h); err != nil {
+		if afterPosition, err = stream.sendSnapshot(ctx, h); err != nil {
 			return 0, err
 		}
-		afterPosition = h.Position
 		if h, err = r.readHead(); err != nil {
 			return 0, err
 		}
@@ -54,8 +53,27 @@ func (r *Reader) countAllGrants() (totalCount uint64) {
 // readHead returns a snapshot without rows.
 func (r *Reader) readHead() (*Snapshot, error) {
 	return readSnapshot(r, nil, func(s *Snapshot) (*Snapshot, error) {
-		return &Snapshot{Summary: s.Summary, Position: s.Position, ArchivedPosition: s.ArchivedPosition}, nil
+		return &Snapshot{Summary: s.Summary, Position: s.Position, ArchivedPosition: s.ArchivedPosition, Caches: s.Caches}, nil
 	})
+}
+
+// scopeTable numbers the scopes of one message. The zero value is empty.
+type scopeTable struct {
+	values []*fedfencev1.Scope
+	// indexes is keyed by the serialized scope.
+	indexes map[string]uint32
+}
+
+func (t *scopeTable) findOrAddScope(data []byte) (index uint32, err error) {
+	index, found := t.indexes[string(data)]
+	if !found {
+		if t.indexes == nil {
+			t.indexes = make(map[string]uint32)
+		}
+		index, t.values = uint32(len(t.values)), append(t.values, new(fedfencev1.Scope))
+		t.indexes[string(data)], err = index, schema.ParseMessage(schema.MandateRowTable, data, t.values[index])
+	}
+	return index, err
 }
 
 // changeStream packs changes into messages of bounded size.
@@ -65,8 +83,7 @@ type changeStream struct {
 
 	message   *fedfencev1.FollowResponse
 	sizeBytes int
-	// scopeIndexes maps a serialized scope to its index in message.
-	scopeIndexes map[string]uint32
+	scopes    scopeTable
 }
 
 func (c *changeStream) isFull() bool { return c.sizeBytes >= c.reader.Limits.MessageBytes }
@@ -80,38 +97,38 @@ func (c *changeStream) sendIfFull(ctx context.Context) error {
 
 func (c *changeStream) sendMessage() error {
 	message := c.message
-	c.message, c.sizeBytes, c.scopeIndexes = new(fedfencev1.FollowResponse), 0, nil
-	if err := c.reader.source.SetFirstIndexes(message.Granted); err != nil {
-		return err
+	c.message, c.sizeBytes, c.scopes = new(fedfencev1.FollowResponse), 0, scopeTable{}
+	for _, mandate := range message.Granted {
+		offsets := []uint32{mandate.Index}
+		if err := c.reader.source.ConvertToFirstIndexOffsets(mandate.StudyId, offsets); err != nil {
+			return err
+		}
+		mandate.FirstIndexOffset = offsets[0]
 	}
 	return c.send(message)
 }
 
-func (c *changeStream) addStudies(ctx context.Context, studies []*fedfencev1.Study) error {
-	for _, study := range studies {
+func (c *changeStream) addStudies(ctx context.Context, afterPosition uint64, h *Snapshot) error {
+	for _, study := range h.ListStudiesChangedAfter(afterPosition) {
 		if err := c.sendIfFull(ctx); err != nil {
 			return err
 		}
 		c.message.Studies = append(c.message.Studies, study)
 		c.sizeBytes += proto.Size(study)
+		if err := c.addTurnUpdates(ctx, study, afterPosition); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 func (c *changeStream) addMandate(row schema.MandateRow) error {
-	scopeIndex, found := c.scopeIndexes[string(row.Scope)]
-	if !found {
-		scope := new(fedfencev1.Scope)
-		if err := schema.ParseMessage(schema.MandateRowTable, row.Scope, scope); err != nil {
-			return err
-		}
-		if c.scopeIndexes == nil {
-			c.scopeIndexes = make(map[string]uint32)
-		}
-		scopeIndex = uint32(len(c.message.Scopes))
-		c.scopeIndexes[string(row.Scope)] = scopeIndex
-		c.message.Scopes = append(c.message.Scopes, scope)
-		c.sizeBytes += len(row.Scope)
+	scopeIndex, err := c.scopes.findOrAddScope(row.Scope)
+	if err != nil {
+		return err
+	}
+	if len(c.scopes.values) > len(c.message.Scopes) {
+		c.message.Scopes, c.sizeBytes = c.scopes.values, c.sizeBytes+len(row.Scope)
 	}
 	c.message.Granted = append(c.message.Granted, &fedfencev1.ViewMandate{
 		StudyId: row.Study, Index: row.Index, GrantPosition: row.GrantPosition, ExpiryMs: row.ExpiryMs,
@@ -121,46 +138,9 @@ func (c *changeStream) addMandate(row schema.MandateRow) error {
 	return nil
 }
 
-// addSnapshot adds the studies and the active mandates of h. It reads a new
-// snapshot for each message, and so omits mandates that end meanwhile. Adding the
-// changes from h to a later head then makes the view exact.
-func (c *changeStream) addSnapshot(ctx context.Context, h *Snapshot) error {
-	c.message.SnapshotStart, c.message.GrantCounts = true, c.reader.source.CountGrants()
-	if err := c.addStudies(ctx, h.ListStudiesChangedAfter(0)); err != nil {
-		return err
-	}
-	for start := schema.MandateRowTable.NewKey(); start != nil; {
-		err := c.sendIfFull(ctx)
-		if err != nil {
-			return err
-		}
-		if start, err = readSnapshot(c.reader, nil, func(s *Snapshot) (schema.Key, error) { return c.addMandateRows(s, start, h.Position) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// addMandateRows fills the message with mandates granted through position. It
-// returns the key at which to continue, or nil after the last row.
-func (c *changeStream) addMandateRows(s *Snapshot, start schema.Key, position uint64) (next schema.Key, err error) {
-	err = schema.ScanRows(s, start, schema.MandateRowTable.NewKey().GetPrefixEnd(), func(k schema.Key, value []byte) error {
-		if c.isFull() {
-			next = bytes.Clone(k)
-			return schema.ErrStopScan
-		}
-		row, err := schema.ParseMandateRow(k, value)
-		if err != nil || row.GrantPosition > position {
-			return err
-		}
-		return c.addMandate(row)
-	})
-	return next, err
-}
-
 // addChanges adds the effects of the records after position, through h.
 func (c *changeStream) addChanges(ctx context.Context, position uint64, h *Snapshot) error {
-	if err := c.addStudies(ctx, h.ListStudiesChangedAfter(position)); err != nil {
+	if err := c.addStudies(ctx, position, h); err != nil {
 		return err
 	}
 	for position < h.Position {

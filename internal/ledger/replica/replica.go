@@ -54,8 +54,10 @@ var (
 // Config configures a replica.
 type Config struct {
 	// Name is the name in the replica's credential. Address is what its peers dial.
-	Name, Address string
-	Cluster       protocol.ClusterID
+	Name, Address    string
+	Site             string
+	Cluster          protocol.ClusterID
+	PreviousClusters []protocol.ClusterID
 	// Seeds are the names and addresses of replicas that an empty disk asks for the membership.
 	Seeds []*v1.Member
 	// FS defaults to vfs.Default.
@@ -74,6 +76,8 @@ type Config struct {
 	AreModelsRepaired func() bool
 	// RetainedLogBytes bounds how far a follower may lag before it needs a snapshot. It defaults to 512 MiB.
 	RetainedLogBytes int
+	// AdjustsCoreCount lets the replica lower the GOMAXPROCS of the process while the load is light.
+	AdjustsCoreCount bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Metrics may be nil.
@@ -105,6 +109,9 @@ type Replica struct {
 	serving         atomic.Bool
 	congestion      atomic.Pointer[core.Congestion]
 	isLinkSaturated atomic.Bool
+	applyQueueTime  atomic.Int64
+	backlogCount    atomic.Int64
+	archiveProgress atomic.Pointer[archiveProgress]
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex
@@ -140,7 +147,7 @@ func Start(config Config) (*Replica, error) {
 		config.Now = time.Now
 	}
 	options := newStorageOptions(config.FS, config.Directory, config.Name)
-	options.Cluster, options.Logger = config.Cluster, config.Logger
+	options.Cluster, options.PreviousClusters, options.Logger = config.Cluster, config.PreviousClusters, config.Logger
 	known, isKnownDamaged, err := loadKnownMembers(config)
 	if err != nil {
 		return nil, fmt.Errorf("open replica %s: %w", config.Name, err)
@@ -168,12 +175,14 @@ func Start(config Config) (*Replica, error) {
 	}
 	r.knownMembers.isDamaged = isKnownDamaged
 	r.knownMembers.voterNames.Store(&known.VoterNames)
+	r.archiveProgress.Store(&archiveProgress{superseded: make(chan struct{})})
 	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
 	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	r.close = sync.OnceValue(r.releaseResources)
 	r.core, err = core.New(core.Config{
 		Address:            config.Address,
+		Site:               config.Site,
 		Seeds:              config.Seeds,
 		KnownMemberNames:   slices.Concat(known.VoterNames, known.AddedNames),
 		KnownVoterNames:    known.VoterNames,
@@ -258,6 +267,24 @@ func (r *Replica) GetLinkDelay() time.Duration {
 		return 0
 	}
 	return r.GetQueueDelay()
+}
+
+// GetApplyLag returns how long the oldest committed entry has waited to be applied, or 0 if there is none. It does not block.
+func (r *Replica) GetApplyLag() time.Duration {
+	if queueTime := r.applyQueueTime.Load(); queueTime != 0 {
+		return time.Since(r.startedAt) - time.Duration(queueTime)
+	}
+	return 0
+}
+
+// CountBacklog returns core.Core.CountBacklog of the last step. It does not block.
+func (r *Replica) CountBacklog() int { return int(r.backlogCount.Load()) }
+
+// HasLeaderRoundTrip returns core.Core.HasLeaderRoundTrip.
+func (r *Replica) HasLeaderRoundTrip() bool {
+	r.lockCore()
+	defer r.mutex.Unlock()
+	return r.core.HasLeaderRoundTrip()
 }
 
 // GetStatus describes the replica from local state.

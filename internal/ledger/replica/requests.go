@@ -85,13 +85,18 @@ func (r *Replica) ReadBarrier(ctx context.Context) error {
 }
 
 // SendHeartbeat is a ReadBarrier that also records an aggregator's presence and returns the leader's view.
+// Its position is at most the local one, so that waiting for the log archive to have that covers the response.
 func (r *Replica) SendHeartbeat(ctx context.Context, request *v1.HeartbeatRequest) (*v1.HeartbeatResponse, error) {
 	owned := new(v1.HeartbeatRequest)
 	if err := copyMessage(owned, request); err != nil {
 		return nil, err
 	}
 	response, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: owned}})
-	return response.GetHeartbeat(), err
+	if response.GetHeartbeat() == nil {
+		return nil, err
+	}
+	response.Heartbeat.Position = min(response.Heartbeat.Position, r.ledger.GetState().Position)
+	return response.Heartbeat, nil
 }
 
 // ObservePosition records that an aggregator has seen the record at position, which may be evidence of a rollback. It does not wait.

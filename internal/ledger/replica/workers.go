@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
 )
@@ -39,6 +41,9 @@ func (r *Replica) stepCore(input func()) {
 	input()
 	output := r.core.TakeOutput()
 	r.serving.Store(r.core.IsServing())
+	r.applyQueueTime.Store(int64(r.core.GetApplyQueueTime()))
+	r.backlogCount.Store(int64(r.core.CountBacklog()))
+	r.publishArchiveProgress()
 	for _, message := range output.Messages {
 		r.transport.SendEnvelope(message.Address, message.Envelope)
 	}
@@ -90,6 +95,10 @@ func (r *Replica) startWorkers() {
 	startWorker(r, r.writes, r.writeLog)
 	startWorker(r, r.applies, r.applyEntries)
 	startWorker(r, r.flushes, r.flushLedger)
+	if r.config.AdjustsCoreCount {
+		// Started here, the governor's samples share the wakeups of the ticks.
+		r.workers.Go(func() { governor.RunUntilDone(r.lifetime, governor.Latency) })
+	}
 	r.startPeriodicWorker(core.TickInterval, func() error {
 		r.stepCore(func() {
 			r.core.AdvanceTick()
@@ -128,6 +137,9 @@ func (r *Replica) startPeriodicWorker(interval time.Duration, run func() error) 
 }
 
 func (r *Replica) writeLog(task *core.WriteTask) error {
+	if governor.IsReduced() {
+		runtime.Gosched() // The sync occupies the only core, so the entry must first leave for the followers.
+	}
 	start := time.Now()
 	if err := r.storage.RunWriteTask(task); err != nil {
 		return err

@@ -41,7 +41,7 @@ func ParseConsentEvent(value []byte) (ConsentEvent, error) {
 func ScanHistory(reader pebble.Reader, prefix Key, visit func(patient protocol.PatientID, position uint64, event ConsentEvent) error) error {
 	return ScanPrefix(reader, prefix, func(k Key, value []byte) error {
 		event, err := ParseConsentEvent(value)
-		if err != nil || len(k) != 1+PatientIDSize+8 {
+		if err != nil || len(k) != 1+PatientIDSize+8 && len(k) != 1+PatientIDSize+8+4 {
 			return NewMalformedRowError(HistoryTable)
 		}
 		return visit(protocol.PatientID(k[1:]), binary.BigEndian.Uint64(k[1+PatientIDSize:]), event)
@@ -66,4 +66,28 @@ func ListAuthorizedKeys(reader pebble.Reader, prefix Key) (keys []*fedfencev1.Au
 		return ParseMessage(authorizedKeyTable, value, keys[len(keys)-1])
 	})
 	return keys, err
+}
+
+// ReadKeyPosition returns the position of the enrollment or rotation that began a key generation.
+func ReadKeyPosition(reader pebble.Reader, patient protocol.PatientID, generation uint32) (position uint64, err error) {
+	err = ReadRow(reader, GetPatientKeyKey(patient, generation), func(value []byte) error {
+		if len(value) < 8 {
+			return NewMalformedRowError(PatientKeyTable)
+		}
+		position = binary.BigEndian.Uint64(value)
+		return nil
+	})
+	return position, err
+}
+
+// ListDevices returns up to maxCount rows of DeviceLinkTable or DeviceRemovalTable that begin with prefix.
+func ListDevices(reader pebble.Reader, prefix Key, maxCount int) (devices []*fedfencev1.AuditDevice, err error) {
+	err = ScanPrefix(reader, prefix, func(k Key, value []byte) error {
+		if len(devices) == maxCount {
+			return ErrStopScan
+		}
+		devices = append(devices, new(fedfencev1.AuditDevice))
+		return ParseMessage(Table(k[0]), value, devices[len(devices)-1])
+	})
+	return devices, err
 }

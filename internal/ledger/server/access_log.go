@@ -11,6 +11,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -23,12 +26,12 @@ const (
 	accessLogSyncTimeout = 250 * time.Millisecond
 )
 
-var errAccessLog = newUnavailableError("replica cannot write its access log")
+var errAccessLog = rpcerror.NewUnavailable("replica cannot write its access log")
 
 // roleLog is the access log of one role, whose concurrent reads share an fsync.
 type roleLog struct {
 	*accesslog.Log
-	syncs boundedBarrier
+	syncs barrier.Bounded
 }
 
 // commitEntries writes the earlier entries, and waits at most accessLogSyncTimeout until they are durable.
@@ -36,7 +39,7 @@ func (l *roleLog) commitEntries(ctx context.Context) error {
 	if err := l.WriteEntries(); err != nil {
 		return err
 	}
-	return l.syncs.awaitWrite(ctx, accessLogSyncTimeout, 0, nil, l.SyncEntries)
+	return l.syncs.AwaitWrite(ctx, accessLogSyncTimeout, 0, nil, l.SyncEntries)
 }
 
 // newAccessLogs returns one log for each role that reads.
@@ -52,7 +55,7 @@ func newAccessLogs(config *node.Config) map[pki.Role]*roleLog {
 // a person's entry must first pass commitEntries. Aggregators never wait, so no disk delays a round.
 func (s *server) recordAccess(ctx context.Context, access *fedfencev1.Access) error {
 	caller := getCaller(ctx)
-	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", getAdmittedCall(ctx).credential.GetSerialNumber())
+	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", limits.GetCall(ctx).Credential.GetSerialNumber())
 	err := s.appendAccess(caller.Role, access)
 	if caller.Role != pki.RoleAggregator && (err != nil || s.accessLogs[caller.Role].commitEntries(ctx) != nil) {
 		return errAccessLog
@@ -93,7 +96,7 @@ func (s *server) appendAccess(role pki.Role, access *fedfencev1.Access) error {
 
 // syncAccessLogs runs until ctx ends.
 func (s *server) syncAccessLogs(ctx context.Context) {
-	for wasFailing := false; timeutil.Sleep(ctx, accessLogSyncInterval) == nil; {
+	for wasFailing := false; timeutil.SleepUntilMultiple(ctx, accessLogSyncInterval) == nil; {
 		var err error
 		for _, log := range s.accessLogs {
 			err = errors.Join(err, log.SyncEntries())

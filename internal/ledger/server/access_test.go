@@ -19,6 +19,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -27,7 +28,7 @@ import (
 // independently of policies.
 var expectedRoles = map[protoreflect.Name]string{
 	"PatientService": "public", "RegistrarService": "registrar", "RoundService": "aggregator",
-	"OperatorService": "operator", "AuditorService": "auditor", "ModelTransferService": "ledger",
+	"OperatorService": "operator", "RecoveryService": "operator", "AuditorService": "auditor", "ModelTransferService": "ledger",
 	"CreateStudy": "researcher", "AmendTerms": "researcher", "SetStudyState": "researcher", "RequestQuery": "researcher",
 	"IssueEnrollmentCode": "registrar", "RedeemEnrollmentCode": "public", "DeviceService": "public",
 	"ProgressService": "researcher reviewer auditor operator",
@@ -38,6 +39,8 @@ var expectedRoles = map[protoreflect.Name]string{
 	"ListMissingHistory": "ledger", "ListLostHistory": "operator", "RepairHistory": "ledger operator", "CheckHistory": "ledger operator", "AcceptHistoryLoss": "operator",
 	"GetModel":             "researcher reviewer auditor operator aggregator",
 	"IssueEnrollmentCodes": "registrar", "RotateSecret": "operator", "GetNodeTrust": "operator", "ReportBackup": "auditor",
+	"WatchRecords": "witness", "ReportWitness": "witness", "GetWitnessStatus": "operator",
+	"GetArchiveKey": "auditor", "ReportReplay": "operator",
 	"ListAccesses": "auditor operator", "ListMemberNames": "auditor operator", "RollBackStudy": "researcher", "ExcludeMandates": "reviewer",
 }
 
@@ -78,12 +81,12 @@ func (c *testCluster) callWithEmptyRequest(role pki.Role, procedure string, isSt
 func TestEveryProcedureAdmitsExactlyItsRoles(t *testing.T) {
 	c := startCluster(t)
 	procedures := listProcedures()
-	require.ElementsMatch(t, slices.Collect(maps.Keys(procedures)), slices.Collect(maps.Keys(policies)))
+	require.ElementsMatch(t, slices.Collect(maps.Keys(procedures)), slices.Collect(maps.Keys(limits.Policies)))
 	for procedure, method := range procedures {
 		roles := strings.Fields(expectedRoles[method.Parent().Name()] + " " + expectedRoles[method.Name()])
 		require.NotEmpty(t, roles, procedure)
-		require.Positive(t, policies[procedure].maxRequestBytes, procedure)
-		require.Equal(t, method.IsStreamingServer(), policies[procedure].timeout == 0, procedure)
+		require.Positive(t, limits.Policies[procedure].MaxRequestBytes, procedure)
+		require.Equal(t, method.IsStreamingServer(), limits.Policies[procedure].Timeout == 0, procedure)
 		for _, role := range allRoles {
 			err := c.callWithEmptyRequest(role, procedure, method.IsStreamingServer())
 			code, description := connect.CodeOf(err), fmt.Sprintf("%s as %q: %v", procedure, role, err)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,7 +32,7 @@ func (s *server) runAuthorizedRead(ctx context.Context, request *fedfencev1.GetA
 		if err != nil {
 			return err
 		}
-		if err := getAdmittedCall(ctx).chargeCaller(string(signed.Patient[:]) + strconv.Itoa(int(signed.KeyGeneration))); err != nil {
+		if err := limits.GetCall(ctx).ChargeCaller(string(signed.Patient[:]) + strconv.Itoa(int(signed.KeyGeneration))); err != nil {
 			return err
 		}
 		err = read(signed.Patient)
@@ -42,14 +44,14 @@ func (s *server) runAuthorizedRead(ctx context.Context, request *fedfencev1.GetA
 		}
 		patient, err := protocol.IDFromBytes(subject.PatientId)
 		if err != nil {
-			return rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
+			return rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_id: %v", err)
 		}
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}
 		return read(patient)
 	}
-	return rejectRequest(reasonInvalidArgument, "neither signed_request nor patient_id is set")
+	return rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "neither signed_request nor patient_id is set")
 }
 
 // authorizeSignedAudit includes the read barrier, so that a rotated key is refused on every replica.
@@ -59,11 +61,11 @@ func (s *server) authorizeSignedAudit(ctx context.Context, signed *fedfencev1.Si
 		return nil, err
 	}
 	if rejection := requests[0].rejection; rejection != nil {
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	request, ok := requests[0].payload.(*protocol.AuditRequest)
 	if !ok {
-		return nil, rejectRequest(reasonInvalidArgument, "signed_request is a consent write, expected an audit request")
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "signed_request is a consent write, expected an audit request")
 	}
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
@@ -73,17 +75,17 @@ func (s *server) authorizeSignedAudit(ctx context.Context, signed *fedfencev1.Si
 	}
 	nowMs := s.ledger.GetState().TimeMs
 	if request.IssuedAtMs < nowMs-protocol.AuditRequestLifetimeMs || request.IssuedAtMs > nowMs+protocol.AuditRequestLifetimeMs {
-		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED,
+		rejection := rpcerror.NewRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED,
 			"audit request was issued at %d, more than %d ms from ledger time %d", request.IssuedAtMs, protocol.AuditRequestLifetimeMs, nowMs)
 		rejection.TimeMs = nowMs
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	return request, nil
 }
 
 func (s *server) checkKeyGeneration(request *protocol.AuditRequest) error {
 	if s.ledger.GetKeyGeneration(request.Patient) != request.KeyGeneration {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
 			"key generation %d was replaced by a key rotation", request.KeyGeneration)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,7 +28,7 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 			return err
 		}
 		if err := sendMessage(ctx, s.server, stream, func(message *fedfencev1.ExportRecordsResponse) (err error) {
-			if message.Records, err = s.ledger.ListLeaves(position, endPosition, slotBytes); err == nil {
+			if message.Records, err = s.ledger.ListLeaves(position, endPosition, limits.SlotBytes); err == nil {
 				position += uint64(len(message.Records))
 			}
 			return err

@@ -11,6 +11,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -30,10 +32,10 @@ func (s auditorService) ExportSnapshot(ctx context.Context, request *fedfencev1.
 	if len(request.GetSegmentHash()) == 0 {
 		// A checkpoint keeps obsolete tables on the disk.
 		if !s.isExportingState.CompareAndSwap(false, true) {
-			return errBusy
+			return rpcerror.ErrBusy
 		}
 		defer s.isExportingState.Store(false)
-		buffered := bufio.NewWriterSize(writer, slotBytes/2)
+		buffered := bufio.NewWriterSize(writer, limits.SlotBytes/2)
 		if err := s.replica.ExportCheckpoint(ctx, buffered); err != nil {
 			return err
 		}
@@ -44,17 +46,17 @@ func (s auditorService) ExportSnapshot(ctx context.Context, request *fedfencev1.
 		return bytes.Equal(reference.Hash[:], request.GetSegmentHash())
 	})
 	if index < 0 {
-		return newUnavailableError(fmt.Sprintf("replica has not archived a segment with hash %.32x", request.GetSegmentHash()))
+		return rpcerror.NewUnavailable(fmt.Sprintf("replica has not archived a segment with hash %.32x", request.GetSegmentHash()))
 	}
 	store, reference := s.ledger.GetSegmentStore(), references[index]
-	for offset := int64(0); offset < int64(reference.SizeBytes); offset += slotBytes / 2 {
+	for offset := int64(0); offset < int64(reference.SizeBytes); offset += limits.SlotBytes / 2 {
 		if err := sendMessage(ctx, s.server, stream, func(message *fedfencev1.ExportSnapshotResponse) (err error) {
 			if offset == 0 {
 				if _, err := store.ReadSegment(reference); err != nil {
 					return err // sendMessage repairs the segment.
 				}
 			}
-			message.Data, err = store.ReadRange(reference.Hash, offset, min(slotBytes/2, int64(reference.SizeBytes)-offset))
+			message.Data, err = store.ReadRange(reference.Hash, offset, min(limits.SlotBytes/2, int64(reference.SizeBytes)-offset))
 			return err
 		}); err != nil {
 			return err
@@ -67,7 +69,7 @@ func (s auditorService) ExportSnapshot(ctx context.Context, request *fedfencev1.
 type snapshotWriter func(data []byte) error
 
 func (send snapshotWriter) Write(data []byte) (writtenBytes int, err error) {
-	for chunk := range slices.Chunk(data, slotBytes/2) {
+	for chunk := range slices.Chunk(data, limits.SlotBytes/2) {
 		if err := send(chunk); err != nil {
 			return writtenBytes, err
 		}

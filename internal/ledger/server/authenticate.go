@@ -7,13 +7,14 @@ import (
 	"sync"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // badSignature is the one answer to an unknown patient, an unknown key
 // generation and a forgery, so that nobody can probe who is enrolled.
-var badSignature = newRejection(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE,
+var badSignature = rpcerror.NewRejection(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE,
 	"signature is not from the enrolled key of this patient ID and key generation")
 
 // dummyKey stands in for an unknown key, so that the refusal takes the same work.
@@ -31,8 +32,8 @@ type patientRequest struct {
 	// payload is authentic if rejection is nil.
 	payload   protocol.Payload
 	rejection *fedfencev1.Rejection
-	// isKeyUnknown reports that the ledger had no key to verify the signature with.
-	isKeyUnknown bool
+	// key is the one that must have signed.
+	key protocol.PublicKey
 	// readErr is a failure to read the patient's key.
 	readErr error
 }
@@ -65,12 +66,16 @@ func (s *server) verifyAfterBarrier(ctx context.Context, requests []*patientRequ
 	if err := s.awaitBarrier(ctx); err != nil {
 		return err
 	}
+	position := s.ledger.GetState().Position
 	if err := s.verifySignatures(ctx, requests); err != nil {
 		return err
 	}
 	for _, request := range requests {
 		if request.readErr != nil {
 			return request.readErr
+		}
+		if request.rejection == badSignature && request.canBecomeAuthentic(position) {
+			request.rejection = undecidedSignature
 		}
 	}
 	return nil
@@ -82,11 +87,15 @@ func (s *server) parseRequest(signed *fedfencev1.SignedPayload) *patientRequest 
 	request := &patientRequest{signed: signed, payload: payload}
 	switch signatureSize := len(signed.GetSignature()); {
 	case err != nil:
-		request.rejection = newRejection(reasonInvalidArgument, "%v", err)
-	case payload.GetHeader().Cluster != s.cluster:
-		request.rejection = newRejection(reasonInvalidArgument, "payload is signed for cluster %v, but this is cluster %v", payload.GetHeader().Cluster, s.cluster)
+		request.rejection = rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "%v", err)
+	case protocol.NamesExchange(payload) && payload.GetHeader().Cluster != s.ledger.GetExchangeID():
+		request.rejection = rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "payload is signed for exchange %v, but this is exchange %v", payload.GetHeader().Cluster, s.ledger.GetExchangeID())
+	case !protocol.NamesExchange(payload) && payload.GetHeader().Cluster != s.cluster:
+		request.rejection = rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "payload is signed for cluster %v, but this is cluster %v", payload.GetHeader().Cluster, s.cluster)
+	case isEarlierFormatCopy(payload):
+		request.rejection = rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "payload has no validity, but its nonce begins with %q", protocol.ValidityNoncePrefix)
 	case signatureSize != protocol.SignatureSize:
-		request.rejection = newRejection(reasonInvalidArgument, "signature has %d bytes, expected %d", signatureSize, protocol.SignatureSize)
+		request.rejection = rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "signature has %d bytes, expected %d", signatureSize, protocol.SignatureSize)
 	}
 	return request
 }
@@ -96,16 +105,14 @@ func (s *server) verifySignatures(ctx context.Context, requests []*patientReques
 	// Here the cost per Ed25519 signature stops falling. It also bounds the time for which one batch occupies a core.
 	const batchSize = 64
 	if len(requests) == 1 {
-		if !s.verifier.VerifySignature(s.loadSignedMessage(requests[0])) {
-			requests[0].rejection = badSignature
-		}
+		s.finishAuthentication(requests[0], s.verifier.VerifySignature(s.loadSignedMessage(requests[0])))
 		return nil
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	for batch := range slices.Chunk(requests, batchSize) {
 		if err := s.batchCores.Acquire(ctx, 1); err != nil {
-			return errBusy
+			return rpcerror.ErrBusy
 		}
 		group.Go(func() {
 			defer s.batchCores.Release(1)
@@ -121,21 +128,43 @@ func (s *server) verifyBatch(requests []*patientRequest) {
 		messages[i] = s.loadSignedMessage(request)
 	}
 	for i, valid := range protocol.VerifyBatch(messages) {
-		if !valid {
-			requests[i].rejection = badSignature
-		}
+		s.finishAuthentication(requests[i], valid)
+	}
+}
+
+// finishAuthentication reads the key's position only after a valid signature, so that the latency discloses no enrollment.
+func (s *server) finishAuthentication(request *patientRequest, isSignatureValid bool) {
+	if !isSignatureValid {
+		request.rejection = badSignature
+	}
+	if request.rejection == nil && !s.hasValidEarlierSignature(request) {
+		request.rejection = badEarlierSignature
+	}
+	validity := protocol.GetValidity(request.payload)
+	if request.rejection != nil || !validity.IsSet() {
+		return
+	}
+	request.rejection = s.rejectFutureVersion(validity.ClusterVersion)
+	if err := s.ledger.CheckKeyPosition(request.payload.GetHeader(), request.signed.GetSignerKey(), validity.KeyPosition); err != nil {
+		request.rejectKey(err)
+	}
+}
+
+// rejectKey records the failed lookup of the signer's key.
+func (r *patientRequest) rejectKey(err error) {
+	if r.rejection = badSignature; !errors.Is(err, statemachine.ErrNotFound) {
+		r.readErr = err
 	}
 }
 
 // loadSignedMessage reads the signer's key. Without one it rejects request, and uses dummyKey.
 func (s *server) loadSignedMessage(request *patientRequest) protocol.SignedMessage {
 	key, err := s.ledger.GetSigningKey(request.payload, request.signed.GetSignerKey())
-	request.rejection, request.readErr, request.isKeyUnknown = nil, nil, err != nil
+	request.rejection, request.readErr = nil, nil
 	if err != nil {
-		key, request.rejection = dummyKey, badSignature
-		if !errors.Is(err, statemachine.ErrNotFound) {
-			request.readErr = err
-		}
+		key = dummyKey
+		request.rejectKey(err)
 	}
+	request.key = key
 	return protocol.SignedMessage{Key: key, Message: request.signed.GetPayload(), Signature: request.signed.GetSignature()}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 // maxBulkRevocationDelay bounds the wait of a batch with a revocation that ends a mandate.
@@ -25,7 +26,7 @@ func (s *server) awaitBulkCapacity(ctx context.Context, commands []*fedfencev1.C
 	}
 	if s.bulkSlots.Acquire(waitContext, count) != nil {
 		if ctx.Err() != nil {
-			return nil, errBusy
+			return nil, rpcerror.ErrBusy
 		}
 		return func() {}, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
@@ -42,5 +43,5 @@ func TestRevocationInABatchDoesNotWaitForOtherBatches(t *testing.T) {
 	brief, cancel := context.WithTimeout(ctx, 4*maxBulkRevocationDelay)
 	defer cancel()
 	_, err = patientService{s}.commitWrites(brief, []*fedfencev1.SignedPayload{first.signGrant(0), second.signRevocation()})
-	require.ErrorIs(t, err, errBusy, "a batch that ends no mandate waits")
+	require.ErrorIs(t, err, rpcerror.ErrBusy, "a batch that ends no mandate waits")
 }

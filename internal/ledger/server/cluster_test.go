@@ -18,6 +18,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -33,7 +34,7 @@ const (
 )
 
 // allRoles begins with the caller that has no certificate.
-var allRoles = []pki.Role{"", pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor}
+var allRoles = []pki.Role{"", pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleWitness}
 
 var testScope = protocol.Scope{Purpose: "arrhythmia", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}
 
@@ -51,6 +52,7 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB) *testCluster {
+	testprogram.SkipIfShort(t)
 	c := &testCluster{Cluster: nodetest.NewCluster(t, replicaCount, 1), t: t, ctx: t.Context(), httpClients: make(map[pki.Role]*http.Client)}
 	for _, role := range allRoles {
 		c.httpClients[role] = c.NewHTTPClient(t, role, pki.RoleLedger)

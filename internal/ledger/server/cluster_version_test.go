@@ -64,7 +64,42 @@ func TestStudyCommandThatPrecededTheUpgradeStaysRejected(t *testing.T) {
 }
 
 // Cluster version 1 stores no rejection.
-func TestKnownBugCommandRejectedAtClusterVersion1AppliesLater(t *testing.T) {
+func TestCommandRejectedAtClusterVersion1StaysRejected(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtVersion(t, 1)
+	researcher, request := c.connectAs(pki.RoleResearcher, 0), c.newStudyRequest()
+	request.Validity = &fedfencev1.Validity{ClusterVersion: 1}
+	_, err := researcher.CreateStudy(c.ctx, request)
+	requireRejection(t, err, connect.CodeFailedPrecondition, "CLUSTER_VERSION")
+	c.finishUpgrade()
+	_, err = researcher.CreateStudy(c.ctx, request)
+	requireRejection(t, err, connect.CodeFailedPrecondition, "CLUSTER_VERSION")
+}
+
+// Cluster version 2 does not store the rejection of a rollback to an unpublished version.
+func TestCommandRejectedAtClusterVersion2StaysRejected(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtVersion(t, 2)
+	c.createStudy()
+	c.addParticipant()
+	_, err := c.sendWrite(0, c.newPatient(protocol.P256).signGrant(0))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "a grant that precedes its enrollment must get no final rejection")
+	owner, rollback := c.connectAs(pki.RoleResearcher, 0), &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1, SourceVersion: 1}
+	rollback.Validity = &fedfencev1.Validity{ClusterVersion: 2}
+	_, err = owner.RollBackStudy(c.ctx, rollback)
+	requireRejection(t, err, connect.CodeNotFound, "NOT_FOUND")
+
+	c.finishUpgrade()
+	c.openRound()
+	c.commitCommand(c.stagePublication(c.buildModel(1), roaring.BitmapOf(0), 0, 1, 2))
+	_, err = owner.RollBackStudy(c.ctx, &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1})
+	require.NoError(t, err)
+
+	_, err = owner.RollBackStudy(c.ctx, rollback)
+	requireRejection(t, err, connect.CodeFailedPrecondition, "CLUSTER_VERSION")
+}
+
+func TestKnownBugCommandWithoutValidityRejectedAtClusterVersion1AppliesLater(t *testing.T) {
 	t.Parallel()
 	c := startClusterAtVersion(t, 1)
 	researcher, request := c.connectAs(pki.RoleResearcher, 0), c.newStudyRequest()
@@ -73,30 +108,4 @@ func TestKnownBugCommandRejectedAtClusterVersion1AppliesLater(t *testing.T) {
 	c.finishUpgrade()
 	_, err = researcher.CreateStudy(c.ctx, request)
 	require.NoError(t, err, "if the copy is now rejected, update cluster-version-rejection-applies-later.md")
-}
-
-// Cluster version 2 stores neither BAD_SIGNATURE nor the rejection of a rollback to an unpublished version.
-func TestKnownBugCommandsRejectedAtClusterVersion2ApplyLater(t *testing.T) {
-	t.Parallel()
-	c := startClusterAtVersion(t, 2)
-	c.createStudy()
-	c.addParticipant()
-	patient := c.newPatient(protocol.P256)
-	grant := patient.signGrant(0)
-	_, err := c.sendWrite(0, grant)
-	requireRejection(t, err, connect.CodeUnauthenticated, "BAD_SIGNATURE")
-	owner, rollback := c.connectAs(pki.RoleResearcher, 0), &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1, SourceVersion: 1}
-	_, err = owner.RollBackStudy(c.ctx, rollback)
-	requireRejection(t, err, connect.CodeNotFound, "NOT_FOUND")
-
-	c.finishUpgrade()
-	c.enrollPatients(patient)
-	c.openRound()
-	c.commitCommand(c.stagePublication(c.buildModel(1), roaring.BitmapOf(0), 0, 1, 2))
-	_, err = owner.RollBackStudy(c.ctx, &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1})
-	require.NoError(t, err)
-
-	_, grantErr := c.sendWrite(0, grant)
-	_, rollbackErr := owner.RollBackStudy(c.ctx, rollback)
-	require.Equal(t, []error{nil, nil}, []error{grantErr, rollbackErr}, "if a copy is now rejected, update cluster-version-rejection-applies-later.md")
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -45,7 +46,7 @@ func TestInvalidWritesChangeNothing(t *testing.T) {
 		require.Contains(t, requireRejection(t, err, testCase.code, testCase.reason).GetMessage(), testCase.message)
 		batch.Writes = append(batch.Writes, testCase.write)
 	}
-	for _, sizeBytes := range []int{smallRequestBytes, 1 << 20} {
+	for _, sizeBytes := range []int{limits.SmallRequestBytes, 1 << 20} {
 		_, err := c.sendWrite(0, &fedfencev1.SignedPayload{Payload: make([]byte, sizeBytes)})
 		require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
 	}

@@ -5,6 +5,8 @@ import (
 	"crypto/x509"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 // setCaller names the caller in command. With the credential, the state machine
@@ -13,31 +15,31 @@ func (s *server) setCaller(ctx context.Context, command *fedfencev1.Command) {
 	caller := getCaller(ctx)
 	command.Actor, command.Credential = caller.Name, nil
 	// The caller of a redeemed enrollment code is its registrar, whoever sent the request.
-	if credential := getAdmittedCall(ctx).credential; credential.GetHolder() == caller.String() && s.ledger.GetState().HasCredentialRegistry() {
+	if credential := limits.GetCall(ctx).Credential; credential.GetHolder() == caller.String() && s.ledger.GetState().HasCredentialRegistry() {
 		command.Credential = credential
 	}
 }
 
 // admitCredential spares a read a second barrier: its response is checked after its
 // own. Every procedure that changes state admits one role, and gets a barrier here.
-func (s *server) admitCredential(ctx context.Context, call *admittedCall, certificate *x509.Certificate) error {
+func (s *server) admitCredential(ctx context.Context, call *limits.Call, certificate *x509.Certificate) error {
 	credential := &fedfencev1.Credential{
 		SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(ctx).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
 	}
-	call.credential = credential
+	call.Credential = credential
 	// The connection closes at the expiry, but that timer does not follow a step of the clock.
 	if s.node.ReadClock().After(certificate.NotAfter) {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
 			"the credential with serial number %x expired at %v: an operator can renew it", credential.GetSerialNumber(), certificate.NotAfter)
 	}
 	// A certificate that looks revoked by name may have a registration that this replica has not applied.
-	if (len(call.roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !call.servedWhileRecovering {
+	if (len(call.Roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !call.ServedWhileRecovering {
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}
 	}
 	if s.ledger.IsCredentialRevoked(credential) {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
 			"the credential with serial number %x is revoked: an operator can issue and register a new one for %s", credential.GetSerialNumber(), credential.GetHolder())
 	}
 	return nil

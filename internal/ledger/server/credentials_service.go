@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func validateHolder(holder string) error {
 	role, name, _ := strings.Cut(holder, "/")
 	if identity := (pki.Identity{Role: pki.Role(role), Name: name}); !slices.Contains(pki.ClientRoles, identity.Role) || identity.ValidateFields() != nil {
-		return rejectRequest(reasonInvalidArgument, "holder is %.80q, expected ROLE/NAME with a role in %v and a name that a credential can have", holder, pki.ClientRoles)
+		return rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "holder is %.80q, expected ROLE/NAME with a role in %v and a name that a credential can have", holder, pki.ClientRoles)
 	}
 	return nil
 }
@@ -22,7 +23,7 @@ func (s operatorService) RevokeCredential(ctx context.Context, request *fedfence
 		return nil, err
 	}
 	if len(request.GetSerialNumber()) == 0 && request.GetHolder() == getCaller(ctx).String() {
-		return nil, rejectRequest(reasonInvalidArgument, "holder is %q, which is the caller, who could then register no new credential: use another operator's", request.GetHolder())
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "holder is %q, which is the caller, who could then register no new credential: use another operator's", request.GetHolder())
 	}
 	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_RevokeCredential{
 		RevokeCredential: &fedfencev1.RevokeCredential{SerialNumber: request.GetSerialNumber(), Holder: request.GetHolder()},

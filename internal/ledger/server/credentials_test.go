@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -16,9 +17,9 @@ import (
 // newAdmittedContext returns the context of a call that the guard admitted for the holder role/name.
 func newAdmittedContext(t *testing.T, role pki.Role, name string) context.Context {
 	holder := pki.Identity{Role: role, Name: name}
-	call := getAdmittedCall(t.Context())
-	call.credential = &fedfencev1.Credential{SerialNumber: []byte(name), Holder: holder.String(), ExpiryMs: time.Now().Add(time.Hour).UnixMilli()}
-	return context.WithValue(pki.AttachIdentity(t.Context(), holder), admittedCallKey{}, call)
+	call := limits.GetCall(t.Context())
+	call.Credential = &fedfencev1.Credential{SerialNumber: []byte(name), Holder: holder.String(), ExpiryMs: time.Now().Add(time.Hour).UnixMilli()}
+	return limits.AttachCall(pki.AttachIdentity(t.Context(), holder), call)
 }
 
 func revokeHolder(t *testing.T, s *server, holder string) {

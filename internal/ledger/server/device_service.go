@@ -7,30 +7,49 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-type deviceService struct{ *server }
+type deviceService struct {
+	*server
+	statuses *statusQueue
+}
 
-func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
+type deviceRequest interface {
+	GetPatientId() []byte
+	GetDeviceKey() []byte
+	GetSignature() []byte
+}
+
+func (s deviceService) authenticateDevice(ctx context.Context, request deviceRequest) (protocol.PatientID, protocol.PublicKey, error) {
 	patient, err := protocol.IDFromBytes(request.GetPatientId())
 	if err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
+		return patient, nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_id: %v", err)
 	}
 	key := protocol.PublicKey(request.GetDeviceKey())
 	if err := key.Validate(); err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "device_key: %v", err)
+		return patient, nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "device_key: %v", err)
 	}
 	if !key.Verify(protocol.EncodeMandateRequest(s.cluster, patient, key), request.GetSignature()) {
-		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "signature is not device_key's signature of this request for cluster %v", s.cluster)
+		return patient, nil, rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "signature is not device_key's signature of this request for cluster %v", s.cluster)
 	}
-	if err := getAdmittedCall(ctx).chargeCaller(string(patient[:]) + string(key)); err != nil {
+	return patient, key, limits.GetCall(ctx).ChargeCaller(string(patient[:]) + string(key))
+}
+
+func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
+	patient, key, err := s.authenticateDevice(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	nowMs := s.ledger.GetState().TimeMs
 	response, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
-		return r.ListDeviceMandates(ctx, patient, key, nowMs, request.GetCountedClusterId())
+		return r.ListDeviceMandates(patient, key, nowMs)
 	})
+	if !request.GetReadsValidity() && err == nil {
+		err = removeValidities(response)
+	}
 	for _, mandate := range response.GetMandates() {
 		terms := mandate.GetSignedTerms()
 		if slices.ContainsFunc(request.GetKnownTermsHashes(), func(hash []byte) bool { return bytes.Equal(hash, terms.GetHash()) }) {

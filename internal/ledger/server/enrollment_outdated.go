@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -28,12 +29,12 @@ func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGenerat
 	generation := s.findCodeGeneration(code, currentGeneration+1)
 	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
 	if generation == 0 && code.namesEarlierSecret(s.getTaggedSecretGeneration()) {
-		return rejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
+		return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
 	} else if generation == 0 {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
 	if generation > currentGeneration {
-		return rejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
+		return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}
 	registered, keyErr := s.ledger.GetPatientKey(code.patient, generation)
 	isByCode, err := s.ledger.IsRecorded(code.buildRotation(generation, registered))
@@ -42,12 +43,12 @@ func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGenerat
 		return err
 	case bytes.Equal(registered, publicKey) && !registered.IsDisabled():
 		// With the original result, a client could store this generation in place of a later code's.
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
 			"this key was registered, and the registrar has replaced it since: use the latest code, or ask the registrar for a new one")
 	case generation == 1 && !registered.IsDisabled() || isByCode:
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
 	}
-	return rejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
+	return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
 }
 
 // findCodeGeneration returns the key generation, at most maxGeneration, for which the code was issued, or 0.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -28,10 +29,10 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 	var currentGeneration uint32
 	if len(request.GetPatientId()) > 0 {
 		if code.patient, err = protocol.IDFromBytes(request.GetPatientId()); err != nil {
-			return nil, rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
+			return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_id: %v", err)
 		}
 		if currentGeneration = s.ledger.GetKeyGeneration(code.patient); currentGeneration == 0 {
-			return nil, rejectRequest(reasonNotFound, "patient_id is not enrolled")
+			return nil, rpcerror.RejectRequest(rpcerror.ReasonNotFound, "patient_id is not enrolled")
 		}
 	}
 	key := s.deriveCodeKey(code.registrar)
@@ -45,7 +46,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fedfencev1.RedeemEnrollmentCodeRequest) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {
 	code, err := parseEnrollmentCode(request.GetCode())
 	if err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%v", err)
 	}
 	if err := s.awaitSecrets(ctx); err != nil {
 		return nil, err
@@ -83,14 +84,14 @@ func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
 // revocationCount is that of the key which verified the code.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, revocationCount int, generation uint32, publicKey []byte) (uint32, error) {
 	if estimateMs, _ := s.replica.GetLedgerTime(); estimateMs >= code.getExpiryMs() {
-		if err := s.timeCommits.awaitBarrier(ctx, 0, s.commitTime); err != nil {
+		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
 			return 0, err
 		}
 	}
 	if nowMs := s.ledger.GetState().TimeMs; nowMs >= code.getExpiryMs() {
-		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
+		rejection := rpcerror.NewRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
 		rejection.TimeMs = nowMs
-		return 0, newRejectionError(rejection)
+		return 0, rpcerror.WrapRejection(rejection)
 	}
 	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
 	if generation > 1 {

@@ -4,13 +4,14 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // newCallerCode returns the caller's code with the given lifetime, without a patient. It includes a read barrier.
 func (s enrollmentService) newCallerCode(ctx context.Context, lifetimeMs int64) (enrollmentCode, error) {
 	if lifetimeMs < minCodeLifetimeMs || lifetimeMs > maxCodeLifetimeMs {
-		return enrollmentCode{}, rejectRequest(reasonInvalidArgument,
+		return enrollmentCode{}, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument,
 			"lifetime_ms is %d, expected %d (1 s) to %d (30 days)", lifetimeMs, minCodeLifetimeMs, maxCodeLifetimeMs)
 	}
 	err := s.awaitSecrets(ctx)
@@ -34,7 +35,7 @@ func (s enrollmentService) IssueEnrollmentCodes(
 	response := &fedfencev1.IssueEnrollmentCodesResponse{Codes: make([]string, len(request.GetPatientIds())), ExpiryMs: code.getExpiryMs()}
 	for i, patientID := range request.GetPatientIds() {
 		if code.patient, err = protocol.IDFromBytes(patientID); err != nil {
-			return nil, rejectRequest(reasonInvalidArgument, "patient_ids[%d]: %v", i, err)
+			return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_ids[%d]: %v", i, err)
 		}
 		if s.ledger.GetKeyGeneration(code.patient) == 0 {
 			code.mac = code.computeMAC(key, 1)

@@ -9,6 +9,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -21,7 +24,7 @@ type guard struct {
 	server      *server
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
-	pools       pools
+	pools       limits.Pools
 }
 
 func newGuard(s *server, next http.Handler) *guard {
@@ -48,16 +51,16 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	if err := g.server.checkServing(p); err != nil {
 		return err
 	}
-	call := &admittedCall{policy: p, pool: g.pools.getPool(p.lane, role)}
-	call.lease.Connection = httpserver.GetCall(r.Context())
-	defer call.finishCall()
-	if slices.Contains(pki.ClientRoles, role) && p.lane != consentLane {
-		if err := call.chargeCaller(getCaller(r.Context()).Name); err != nil {
+	call := &limits.Call{Policy: p, Pool: g.pools.GetPool(p.Lane, role)}
+	call.Lease.Connection = httpserver.GetCall(r.Context())
+	defer call.FinishCall()
+	if slices.Contains(pki.ClientRoles, role) && p.Lane != limits.ConsentLane {
+		if err := call.ChargeCaller(getCaller(r.Context()).Name); err != nil {
 			return err
 		}
 	}
-	ctx := context.WithValue(r.Context(), admittedCallKey{}, call)
-	if p.timeout == 0 {
+	ctx := limits.AttachCall(r.Context(), call)
+	if p.Timeout == 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
@@ -72,7 +75,7 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	}
 	r = r.WithContext(ctx)
 	// The slack lets Connect report the exact limit for a message just above it.
-	r.Body = http.MaxBytesReader(w, call.wrapBody(r), int64(p.maxRequestBytes)+1024)
+	r.Body = http.MaxBytesReader(w, call.WrapBody(r), int64(p.MaxRequestBytes)+1024)
 	g.next.ServeHTTP(&guardedWriter{w, g.server, call, httpserver.GetCall(ctx)}, r)
 	return nil
 }
@@ -81,20 +84,20 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 type guardedWriter struct {
 	http.ResponseWriter
 	server   *server
-	call     *admittedCall
+	call     *limits.Call
 	transfer *httpserver.Call
 }
 
 func (w *guardedWriter) Write(data []byte) (int, error) {
 	// The revocation of a credential also ends its open calls and streams. The client's retry learns the cause.
-	if w.call.credential != nil && w.server.ledger.IsCredentialRevoked(w.call.credential) {
+	if w.call.Credential != nil && w.server.ledger.IsCredentialRevoked(w.call.Credential) {
 		// Returning an error would end the body normally, and an empty body is a valid message.
 		panic(http.ErrAbortHandler)
 	}
 	// A slow link holds no slot.
-	if w.call.releaseSlot(); w.call.response != nil {
-		w.call.lease.BeginTransfer(w.transfer.EvictCall)
-		defer w.call.lease.EndTransfer()
+	if w.call.ReleaseSlot(); w.call.Response != nil {
+		w.call.Lease.BeginTransfer(w.transfer.EvictCall)
+		defer w.call.Lease.EndTransfer()
 	}
 	return w.ResponseWriter.Write(data)
 }
@@ -103,27 +106,27 @@ func (w *guardedWriter) Write(data []byte) (int, error) {
 func (w *guardedWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
 
 // checkServing returns an error if the replica's state rules out a call with policy p.
-func (s *server) checkServing(p policy) error {
+func (s *server) checkServing(p limits.Policy) error {
 	if s.draining.Err() != nil {
-		return errDraining
+		return rpcerror.ErrDraining
 	}
-	if !p.servedWhileRecovering && !s.replica.IsServing() {
-		return errRecovering
+	if !p.ServedWhileRecovering && !s.replica.IsServing() {
+		return rpcerror.ErrRecovering
 	}
 	return nil
 }
 
 // authorizeCall returns the procedure's policy if it admits role, which is
 // empty for a caller without a certificate.
-func authorizeCall(procedure string, role pki.Role) (policy, error) {
-	p, listed := policies[procedure]
+func authorizeCall(procedure string, role pki.Role) (limits.Policy, error) {
+	p, listed := limits.Policies[procedure]
 	switch {
 	case !listed:
 		return p, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("unknown procedure %.100q", procedure))
-	case p.public:
+	case p.Public:
 		return p, nil
 	}
-	return p, requireRole(procedure, role, p.roles...)
+	return p, requireRole(procedure, role, p.Roles...)
 }
 
 func requireRole(operation string, role pki.Role, allowed ...pki.Role) error {
@@ -134,4 +137,8 @@ func requireRole(operation string, role pki.Role, allowed ...pki.Role) error {
 		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s requires a client certificate with a role in %v", operation, allowed))
 	}
 	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s requires a role in %v, but the certificate has role %s", operation, allowed, role))
+}
+
+func isConsentWrite(procedure string) bool {
+	return procedure == rpc.PatientServiceWriteProcedure || procedure == rpc.PatientServiceWriteBatchProcedure
 }

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -19,15 +22,29 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err == nil {
 			err = i.filterResponse(ctx, response.Any())
 		}
-		return response, i.translateError(request.Spec().Procedure, err)
+		procedure, message := request.Spec().Procedure, any(nil)
+		if err = i.translateError(procedure, err); err == nil {
+			message = response.Any()
+			omitTypedDocuments(request, message)
+		} else if connect.CodeOf(err) == connect.CodeUnavailable {
+			return nil, err
+		}
+		return response, cmp.Or(i.translateError(procedure, i.awaitArchival(ctx, procedure, message)), err)
 	}
 }
 
 // WrapStreamingHandler leaves the scheduling of each message to sendMessage.
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		stream := filteredStream{conn, func(response any) error { return i.filterResponse(ctx, response) }}
-		return i.translateError(conn.Spec().Procedure, next(ctx, stream))
+		procedure, isArchived := conn.Spec().Procedure, false
+		stream := filteredStream{conn, func(response any) error {
+			if err := i.filterResponse(ctx, response); err != nil || isArchived {
+				return err
+			}
+			isArchived = hasFixedPosition(procedure)
+			return i.awaitArchival(ctx, procedure, response)
+		}}
+		return i.translateError(procedure, next(ctx, stream))
 	}
 }
 
@@ -49,18 +66,18 @@ func (s filteredStream) Send(response any) error {
 
 // scheduleCall is the only part of a call that has a timeout, and that of a consent write has none.
 func (s *server) scheduleCall(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
-	call := getAdmittedCall(ctx)
+	call := limits.GetCall(ctx)
 	if !isConsentWrite(request.Spec().Procedure) {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, call.timeout)
+		ctx, cancel = context.WithTimeout(ctx, call.Timeout)
 		defer cancel()
 	}
-	call.waitsForMajority = request.Header().Get(protocol.WaitHeader) == "1"
+	call.WaitsForMajority = request.Header().Get(protocol.WaitHeader) == "1"
 	// Nodes send the heartbeats, and open and publish rounds.
-	if !isNode(getCaller(ctx).Role) && s.cpuGate.AwaitTurn(ctx, classifyRequest(call.lane, request.Any())) != nil {
-		return nil, errBusy
+	if !limits.IsNode(getCaller(ctx).Role) && s.cpuGate.AwaitTurn(ctx, classifyRequest(call.Lane, request.Any())) != nil {
+		return nil, rpcerror.ErrBusy
 	}
-	if call.lane.beginsWithBarrier {
+	if call.Lane.BeginsWithBarrier {
 		awaitBarrier := s.awaitBarrier
 		if reportsLedgerTime(request.Spec().Procedure) {
 			awaitBarrier = s.awaitCurrentTime
@@ -74,16 +91,16 @@ func (s *server) scheduleCall(ctx context.Context, request connect.AnyRequest, n
 
 // classifyRequest precedes authentication, so it must not depend on the ledger's state: the
 // delay would reveal a membership. The replica later prefers revocations that end a mandate.
-func classifyRequest(l *lane, request any) admission.Class {
+func classifyRequest(l *limits.Lane, request any) admission.Class {
 	switch request := request.(type) {
 	case *fedfencev1.WriteRequest:
 		payload, _ := protocol.ParsePayload(request.GetWrite().GetPayload())
-		if _, isRevocation := payload.(*protocol.Revocation); isRevocation {
+		if protocol.IsRevocation(payload) {
 			return admission.Revocation
 		}
 		return admission.ConsentWrite
 	case *fedfencev1.RevokeCredentialRequest, *fedfencev1.RevokePatientRequest, *fedfencev1.RotatePatientKeyRequest:
 		return admission.Revocation
 	}
-	return l.class
+	return l.Class
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
 )
 
 // timeCommitDelay bounds the rate of the log entries that anyone can cause with reads.
@@ -14,12 +15,12 @@ const timeCommitDelay = 50 * time.Millisecond
 const timeRefreshTimeout = 500 * time.Millisecond
 
 // timeRefreshes lets concurrent reads share an entry that advances ledger time.
-type timeRefreshes struct{ boundedBarrier }
+type timeRefreshes struct{ barrier.Bounded }
 
 // awaitCommit shares a call of proposeTime, unless isCurrent. It returns nil after timeRefreshTimeout, because
 // the committed time never decreases either.
 func (r *timeRefreshes) awaitCommit(ctx context.Context, isCurrent func() bool, proposeTime func() error) error {
-	return r.awaitWrite(ctx, timeRefreshTimeout, timeCommitDelay, isCurrent, proposeTime)
+	return r.AwaitWrite(ctx, timeRefreshTimeout, timeCommitDelay, isCurrent, proposeTime)
 }
 
 // reportsLedgerTime is true of the reads that return ledger time, or decide with it whether a mandate has expired.
@@ -27,7 +28,7 @@ func (r *timeRefreshes) awaitCommit(ctx context.Context, isCurrent func() bool, 
 func reportsLedgerTime(procedure string) bool {
 	switch procedure {
 	case rpc.StudyServiceGetClusterInfoProcedure, rpc.StudyServiceGetStudyProcedure, rpc.StudyServiceListStudiesProcedure,
-		rpc.PatientServiceGetAuditProcedure, rpc.ReceiptServiceGetReceiptProcedure, rpc.DeviceServiceListDeviceMandatesProcedure:
+		rpc.PatientServiceGetAuditProcedure, rpc.PatientServiceGetKeyPositionProcedure, rpc.ReceiptServiceGetReceiptProcedure, rpc.DeviceServiceListDeviceMandatesProcedure:
 		return true
 	}
 	return false
@@ -66,4 +67,11 @@ func (s *server) commitTime() error {
 func (s *server) proposeTime() error {
 	// Closing the replica ends the call.
 	return s.majority.runWhileReachable(context.Background(), s.replica.CommitTime)
+}
+
+func (s *server) awaitNewEntry(ctx context.Context) error {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return err
+	}
+	return s.majority.runWhileReachable(ctx, s.replica.CommitTime)
 }

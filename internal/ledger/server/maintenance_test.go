@@ -44,6 +44,11 @@ func TestWipedReplicaVotesBeforeItHasOlderModels(t *testing.T) {
 	c.openRound()
 	require.Nil(t, c.commitCommand(c.stagePublication(c.buildModel(1), roaring.BitmapOf(0), 0, 1, 2)).GetRejection())
 
+	// The initial model was staged on any majority, and replica 1 will be its only source.
+	c.waitUntil(func() bool {
+		_, err := c.connectAs(pki.RoleLedger, 1).FetchModel(c.ctx, &fedfencev1.FetchModelRequest{StudyId: 1})
+		return err == nil
+	})
 	unblock := c.wipeNode(2, filepath.Join(node.ModelDirectoryName, "initial"))
 	c.restartNode(2)
 	c.waitUntil(func() bool { return c.getReplicaStatus(2).GetMember().GetVoter() })

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 const (
-	leaderCheckInterval = quorumTimeout / 5
+	leaderCheckInterval = limits.QuorumTimeout / 5
 	// Above maxIdleQueueDelay, the load on the link may be what hides the leader.
 	maxIdleQueueDelay = 50 * time.Millisecond
 )
@@ -23,14 +25,14 @@ type majorityMonitor struct {
 }
 
 func (m *majorityMonitor) runUntilDone(ctx context.Context, mayHaveLeader func() bool) {
-	for timeutil.Sleep(ctx, leaderCheckInterval) == nil {
+	for timeutil.SleepUntilMultiple(ctx, leaderCheckInterval) == nil {
 		isLeaderless := !mayHaveLeader()
 		m.mutex.Lock()
 		for cancel := range m.leaderlessTimes {
 			if m.leaderlessTimes[cancel] += leaderCheckInterval; !isLeaderless {
 				m.leaderlessTimes[cancel] = 0
-			} else if m.leaderlessTimes[cancel] > quorumTimeout {
-				(*cancel)(errNoMajority)
+			} else if m.leaderlessTimes[cancel] > limits.QuorumTimeout {
+				(*cancel)(rpcerror.ErrNoMajority)
 			}
 		}
 		m.mutex.Unlock()
@@ -39,7 +41,7 @@ func (m *majorityMonitor) runUntilDone(ctx context.Context, mayHaveLeader func()
 
 // runWhileReachable calls work with a context that the monitor may end, unless the call has protocol.WaitHeader.
 func (m *majorityMonitor) runWhileReachable(ctx context.Context, work func(context.Context) error) error {
-	if getAdmittedCall(ctx).waitsForMajority {
+	if limits.GetCall(ctx).WaitsForMajority {
 		return work(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

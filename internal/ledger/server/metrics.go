@@ -37,7 +37,7 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 	// The replica registers its own gauges for leadership, recovery and position.
 	addBooleanGauge("has_quorum", "1 while this replica serves, has a leader and applies pending writes. A leader without a majority steps down.",
 		func() bool { return hasQuorum(s.replica.GetStatus()) })
-	addBooleanGauge("object_store_failing", "1 if an upload or a check of an object failed in the last pass.", s.isObjectStoreFailing.Load)
+	addBooleanGauge("object_store_failing", "1 if an upload or a check of an object failed in the last pass.", s.history.IsObjectStoreFailing)
 	addGauge("active_requests", "Control API calls and streams in progress.", func() float64 { return float64(s.activeCount.Load()) })
 	addGauge("disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
 		usage, err := vfs.Default.GetDiskUsage(dataDirectory)
@@ -47,7 +47,7 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		return float64(usage.AvailBytes)
 	})
 	addHistoryGauge := func(name, help string, getCount func(*fedfencev1.ReplicaStatus) uint64) {
-		addGauge(name, help, func() float64 { return float64(getCount(s.describeHistory(new(fedfencev1.ReplicaStatus)))) })
+		addGauge(name, help, func() float64 { return float64(getCount(s.history.DescribeHistory(new(fedfencev1.ReplicaStatus)))) })
 	}
 	addHistoryGauge("missing_models", "Older models that this replica has yet to fetch.", (*fedfencev1.ReplicaStatus).GetMissingModelCount)
 	addHistoryGauge("lost_models", "Missing models that neither a replica nor the object store has.", (*fedfencev1.ReplicaStatus).GetLostModelCount)
@@ -59,7 +59,7 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		return float64(len(slices.DeleteFunc(s.replica.GetStatus().GetDisconnectedMembers(), func(name string) bool { return !protocol.IsGateway(name) })))
 	})
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segment_repairs_total", Help: "Segments fetched from other replicas or the object store."},
-		func() float64 { return float64(s.segments.GetRepairCount()) })
+		func() float64 { return float64(s.history.GetSegmentReplicator().GetRepairCount()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "model_repairs_total", Help: "Model files fetched from other replicas."},
 		func() float64 { return float64(s.models.GetRepairCount()) })
 	registry.MustRegister(abortCollector{s.ledger})

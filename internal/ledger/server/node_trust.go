@@ -4,9 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
@@ -14,11 +13,11 @@ import (
 func (s *server) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
 	response, err := s.replica.SendHeartbeat(ctx, request)
 	state := s.ledger.GetState()
-	if err != nil || state.NodeTrust == nil {
+	if err != nil || response == nil {
 		return response, err
 	}
-	response = proto.CloneOf(response)
-	response.Aggregators = slices.DeleteFunc(response.Aggregators, func(presence *fedfencev1.AggregatorPresence) bool {
+	// The responses of one batch share the presences.
+	response.Aggregators = slices.DeleteFunc(slices.Clone(response.Aggregators), func(presence *fedfencev1.AggregatorPresence) bool {
 		return state.IsNodeRevoked(presence.GetName())
 	})
 	if state.NodeTrust.GetPosition() > request.GetNodeTrustPosition() {
@@ -57,7 +56,7 @@ func (s *server) getSecrets() (*node.Secrets, error) {
 	s.applyTrust()
 	secrets := s.node.GetSecrets()
 	if secrets.Err != nil {
-		return nil, newUnavailableError("replica lacks the current secret of its role")
+		return nil, rpcerror.NewUnavailable("replica lacks the current secret of its role")
 	}
 	return secrets, nil
 }

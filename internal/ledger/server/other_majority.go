@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -19,7 +20,7 @@ func detectOtherMajority(config *node.Config, addresses []string) bool {
 	errAnswered := errors.New("a replica answered")
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	defer time.AfterFunc(quorumTimeout, func() { cancel(nil) }).Stop()
+	defer time.AfterFunc(limits.QuorumTimeout, func() { cancel(nil) }).Stop()
 	httpClient := config.NewPeerClient(pki.RoleLedger)
 	defer httpClient.CloseIdleConnections()
 	var calls sync.WaitGroup

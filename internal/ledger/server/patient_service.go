@@ -7,6 +7,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -40,9 +42,9 @@ func newWriteError(rejection *fedfencev1.Rejection) error {
 	if rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED {
 		// The ledger has not stored this rejection, so another attempt of the write may still apply.
 		// A batch returns it, because an error would withhold the receipts of other patients.
-		return newUnavailableError(rejection.GetMessage())
+		return rpcerror.NewUnavailable(rejection.GetMessage())
 	}
-	return newRejectionError(rejection)
+	return rpcerror.WrapRejection(rejection)
 }
 
 func (s patientService) WriteBatch(ctx context.Context, request *fedfencev1.WriteBatchRequest) (*fedfencev1.WriteBatchResponse, error) {
@@ -58,7 +60,7 @@ func (s patientService) WriteBatch(ctx context.Context, request *fedfencev1.Writ
 
 func checkBatchCount(field string, count int) error {
 	if count == 0 || count > maxBatchCount {
-		return rejectRequest(reasonInvalidArgument, "%s has %d elements, expected 1 to %d", field, count, maxBatchCount)
+		return rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%s has %d elements, expected 1 to %d", field, count, maxBatchCount)
 	}
 	return nil
 }
@@ -66,19 +68,18 @@ func checkBatchCount(field string, count int) error {
 // commitWrites proposes the authentic writes as one entry, in order.
 func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
 	requests, err := s.authenticatePayloads(ctx, writes)
-	if err == nil {
-		err = s.storeGrantRejections(ctx, requests)
-	}
 	if err != nil {
 		return nil, err
 	}
 	outcomes := make([]*fedfencev1.WriteOutcome, len(requests))
 	commands := make([]*fedfencev1.Command, 0, len(requests))
-	accounts := make([]account, 0, len(requests))
+	accounts := make([]limits.Account, 0, len(requests))
 	for i, request := range requests {
 		command, rejection := buildConsentCommand(request)
 		if rejection != nil {
-			outcomes[i] = &fedfencev1.WriteOutcome{Rejection: rejection}
+			if outcomes[i], err = s.rejectUnlessRestored(request, rejection); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		commands = append(commands, command)
@@ -107,6 +108,23 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 	return outcomes, nil
 }
 
+// rejectUnlessRestored returns the receipt of a write that a previous cluster committed, if every restore
+// since had a complete log. Such a write is in force, and its client may never have received the receipt.
+func (s patientService) rejectUnlessRestored(request *patientRequest, rejection *fedfencev1.Rejection) (*fedfencev1.WriteOutcome, error) {
+	rejected, signed := &fedfencev1.WriteOutcome{Rejection: rejection}, request.signed
+	if request.payload == nil || request.payload.GetHeader().Cluster == s.cluster {
+		return rejected, nil
+	}
+	record, err := s.ledger.FindWriteRecord(statemachine.NewWriteCommand(request.payload, signed))
+	if err != nil || record.GetPosition() <= s.ledger.GetRestorePosition() {
+		return rejected, err
+	}
+	if !s.verifier.VerifySignature(s.loadSignedMessage(request)) {
+		return rejected, request.readErr
+	}
+	return &fedfencev1.WriteOutcome{Receipt: newReceipt(record)}, nil
+}
+
 // buildConsentCommand copies only the signed fields: unknown Protobuf fields
 // are unauthenticated, and must not reach the permanent record.
 func buildConsentCommand(request *patientRequest) (*fedfencev1.Command, *fedfencev1.Rejection) {
@@ -115,16 +133,12 @@ func buildConsentCommand(request *patientRequest) (*fedfencev1.Command, *fedfenc
 	}
 	signed := &fedfencev1.SignedPayload{
 		Payload: request.signed.GetPayload(), Signature: request.signed.GetSignature(), SignerKey: request.signed.GetSignerKey(),
+		EarlierFormatSignature: request.signed.GetEarlierFormatSignature(),
 	}
-	switch request.payload.(type) {
-	case *protocol.Grant:
-		return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, nil
-	case *protocol.Revocation:
-		return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, nil
-	case *protocol.KeyAuthorization:
-		return &fedfencev1.Command{Kind: &fedfencev1.Command_KeyAuthorization{KeyAuthorization: signed}}, nil
+	if command := statemachine.NewWriteCommand(request.payload, signed); command != nil {
+		return command, nil
 	}
-	return nil, newRejection(reasonInvalidArgument, "payload is an audit request, expected a grant or a revocation")
+	return nil, rpcerror.NewRejection(rpcerror.ReasonInvalidArgument, "payload is an audit request, expected a grant or a revocation")
 }
 
 func newOutcome(result *fedfencev1.Result) *fedfencev1.WriteOutcome {
@@ -149,7 +163,10 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 			return r.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
 		})
 		if errors.Is(err, statemachine.ErrNotFound) {
-			return rejectRequest(reasonNotFound, "patient_id is not enrolled")
+			return rpcerror.RejectRequest(rpcerror.ReasonNotFound, "patient_id is not enrolled")
+		}
+		if err == nil && request.GetIncludesDeviceStatuses() && request.GetSignedRequest() != nil {
+			err = s.addDeviceStatuses(patient, audit)
 		}
 		return err
 	})
@@ -160,4 +177,13 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 		return nil, err
 	}
 	return audit, nil
+}
+
+func (s patientService) GetKeyPosition(ctx context.Context, request *fedfencev1.GetKeyPositionRequest) (*fedfencev1.GetKeyPositionResponse, error) {
+	signed, err := s.authorizeSignedAudit(ctx, request.GetSignedRequest())
+	if err != nil {
+		return nil, err
+	}
+	position, err := s.ledger.GetKeyPosition(signed.Header, request.GetSignedRequest().GetSignerKey())
+	return &fedfencev1.GetKeyPositionResponse{KeyPosition: position, Cluster: s.getClusterInfo()}, err
 }

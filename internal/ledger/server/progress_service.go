@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent/diagnosis"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 )
 
 const (
@@ -30,6 +32,8 @@ type progressService struct {
 	*server
 	// mandateCounts maps a study ID to its cachedCounts.
 	mandateCounts sync.Map
+	// deviceTallies maps a study ID to its cachedTally.
+	deviceTallies sync.Map
 }
 
 type cachedCounts struct {
@@ -71,12 +75,30 @@ func (s *progressService) addDiagnostics(ctx context.Context, response *fedfence
 	rounds, roundsErr := s.ledger.ListRounds(study.GetId(), endedNumber, 1)
 	head, headErr := s.ledger.ListVersions(study.GetId(), study.GetHeadVersion(), 1)
 	response.Mandates = s.countMandates(study, response.GetTimeMs())
-	response.FollowsRestore = s.ledger.GetRestorePosition() > cmp.Or(head...).GetPinnedPosition()
+	response.FollowsRestore = s.ledger.GetRestorePosition() > cmp.Or(head...).GetPinnedPosition() ||
+		study.GetResumeVersion() > 0 && study.GetResumeVersion() == study.GetHeadVersion()
+	if err := s.addDeviceCounts(ctx, response); err != nil {
+		return err
+	}
 	// The filter cannot redact text, so diagnostics derive only from what has passed it.
 	progress, progressErr := disclosure.FilterMessage(s.newFilter(ctx), response)
 	endedRound, err := disclosure.FilterMessage(s.newFilter(ctx), cmp.Or(rounds...))
-	response.Diagnostics = diagnosis.DiagnoseStudy(progress, endedRound)
-	return errors.Join(roundsErr, headErr, progressErr, err)
+	abortedCount, countErr := s.countAbortedRounds(endedRound)
+	response.Diagnostics = diagnosis.DiagnoseStudy(progress, endedRound, abortedCount)
+	return errors.Join(roundsErr, headErr, progressErr, err, countErr)
+}
+
+// countAbortedRounds returns the number of consecutive aborted rounds through ended. They are those with its parent version.
+func (s *progressService) countAbortedRounds(ended *fedfencev1.Round) (count uint64, err error) {
+	if ended.GetState() != fedfencev1.RoundState_ROUND_STATE_ABORTED {
+		return 0, nil
+	}
+	earlierCount := sort.Search(int(ended.GetNumber()), func(index int) bool {
+		rounds, listErr := s.ledger.ListRounds(ended.GetStudyId(), uint64(index)+1, 1)
+		err = cmp.Or(err, listErr)
+		return cmp.Or(rounds...).GetParentVersion() >= ended.GetParentVersion()
+	})
+	return ended.GetNumber() - uint64(earlierCount), err
 }
 
 // lacksDiskSpace reports whether the voters that would refuse the study's model leave no majority. It counts none that does not answer.
@@ -90,7 +112,7 @@ func (s *progressService) lacksDiskSpace(ctx context.Context, study *fedfencev1.
 	var refusingCount atomic.Int64
 	for _, voter := range voters {
 		group.Go(func() {
-			if response, _ := s.newTransferClient(voter).CheckDiskSpace(ctx, request); response.GetLacksSpace() {
+			if response, _ := s.history.NewTransferClient(voter).CheckDiskSpace(ctx, request); response.GetLacksSpace() {
 				refusingCount.Add(1)
 			}
 		})
@@ -118,7 +140,7 @@ func (s *progressService) countMandates(study *fedfencev1.Study, timeMs int64) *
 		return cached.(cachedCounts).counts
 	}
 	counts := s.ledger.CountMandates(study, timeMs)
-	s.mandateCounts.Store(study.GetId(), cachedCounts{counts, start.Add(min(countLifetimeFactor*time.Since(start), shortTimeout))})
+	s.mandateCounts.Store(study.GetId(), cachedCounts{counts, start.Add(min(countLifetimeFactor*time.Since(start), limits.ShortTimeout))})
 	return counts
 }
 

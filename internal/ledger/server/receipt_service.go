@@ -7,6 +7,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -27,7 +28,7 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 	err := s.runAudit(ctx, auditRequest, protocol.ResourceReceipt, func(patient protocol.PatientID) error {
 		content, err := s.ledger.DescribeConsentEvent(ctx, patient, request.GetPosition())
 		if errors.Is(err, statemachine.ErrNotFound) {
-			return rejectRequest(reasonNotFound, "position %d is not a grant or revocation of this patient", request.GetPosition())
+			return rpcerror.RejectRequest(rpcerror.ReasonNotFound, "position %d is not a grant or revocation of this patient", request.GetPosition())
 		}
 		if err != nil {
 			return err
@@ -71,25 +72,20 @@ func (s receiptService) issueReceipt(ctx context.Context, position uint64, conte
 			return "", err
 		}
 	}
-	size := s.ledger.GetState().Position
+	size, cosignatureLines := s.selectReceiptTree(position)
 	secrets, err := s.getSecrets()
 	if err != nil {
 		return "", err
 	}
 	receipt, err := audit.IssueReceipt(secrets.CheckpointSigner, s.ledger, position, size, content)
-	return string(receipt), err
+	return string(receipt) + cosignatureLines, err
 }
 
 func (s receiptService) GetCheckpoint(_ context.Context, request *fedfencev1.GetCheckpointRequest) (*fedfencev1.GetCheckpointResponse, error) {
 	response := new(fedfencev1.GetCheckpointResponse)
 	size, earlierSize := s.ledger.GetState().Position, request.GetEarlierSize()
-	secrets, err := s.getSecrets()
-	if err != nil {
-		return response, err
-	}
-	checkpoint, err := audit.SignTree(secrets.CheckpointSigner, s.ledger, size)
-	response.Checkpoint = string(checkpoint)
-	if err != nil || earlierSize == 0 || earlierSize >= size {
+	checkpoint, err := s.signTree(size)
+	if response.Checkpoint = checkpoint; err != nil || earlierSize == 0 || earlierSize >= size {
 		return response, err
 	}
 	proof, err := s.ledger.ProveConsistency(earlierSize, size)

@@ -33,7 +33,7 @@ func (s registrarService) EnrollPatients(ctx context.Context, request *fedfencev
 
 func (s registrarService) RevokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest) (*fedfencev1.RevokePatientResponse, error) {
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(),
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
 		Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{
 			PatientId: request.GetPatientId(), ClosesAccount: request.GetClosesAccount(),
 		}},
@@ -46,11 +46,25 @@ func (s registrarService) RevokePatient(ctx context.Context, request *fedfencev1
 
 func (s registrarService) RotatePatientKey(ctx context.Context, request *fedfencev1.RotatePatientKeyRequest) (*fedfencev1.RotatePatientKeyResponse, error) {
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(),
-		Kind:      &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: request.GetPatientId(), PublicKey: request.GetPublicKey()}},
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
+		Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: request.GetPatientId(), PublicKey: request.GetPublicKey()}},
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &fedfencev1.RotatePatientKeyResponse{Receipt: newReceipt(record), KeyGeneration: record.GetKeyGeneration()}, nil
+}
+
+func (s registrarService) ReconcileAccounts(ctx context.Context, request *fedfencev1.ReconcileAccountsRequest) (*fedfencev1.ReconcileAccountsResponse, error) {
+	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_ReconcileAccounts{ReconcileAccounts: new(fedfencev1.ReconcileAccounts)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The result may precede the local ledger.
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return &fedfencev1.ReconcileAccountsResponse{RemainingRegistrars: s.ledger.GetState().UnreconciledRegistrars}, nil
 }

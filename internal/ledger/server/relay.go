@@ -12,6 +12,8 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -31,7 +33,7 @@ const (
 // own, so nothing depends on the local state. A relayed write is not relayed again.
 func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteRequest) (*fedfencev1.WriteResponse, error) {
 	if getCaller(ctx).Role == pki.RoleLedger {
-		return nil, errRecovering
+		return nil, rpcerror.ErrRecovering
 	}
 	var response *fedfencev1.WriteResponse
 	err := s.majority.runWhileReachable(ctx, func(ctx context.Context) (err error) {
@@ -42,15 +44,15 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 		defer s.relaySlots.Release(1)
 		for delay := minRelayDelay; !s.replica.IsServing(); delay = min(2*delay, maxRelayDelay) {
 			if s.draining.Err() != nil || ctx.Err() != nil {
-				return errRecovering
+				return rpcerror.ErrRecovering
 			}
-			if response, err = s.relayToEachMember(ctx, request, s.replica.GetStatus().GetLeader()); !errors.Is(err, errRecovering) {
+			if response, err = s.relayToEachMember(ctx, request, s.replica.GetStatus().GetLeader()); !errors.Is(err, rpcerror.ErrRecovering) {
 				return err
 			}
 			_ = timeutil.Sleep(ctx, delay)
 		}
 		// Otherwise the whole backlog would become runnable at once, ahead of Raft.
-		return s.cpuGate.AwaitTurn(ctx, classifyRequest(consentLane, request))
+		return s.cpuGate.AwaitTurn(ctx, classifyRequest(limits.ConsentLane, request))
 	})
 	if response == nil && err == nil {
 		return patientService{s}.Write(ctx, request)
@@ -71,7 +73,7 @@ func (s *server) relayToEachMember(ctx context.Context, request *fedfencev1.Writ
 			return response, err
 		}
 	}
-	return nil, errRecovering
+	return nil, rpcerror.ErrRecovering
 }
 
 // listRelayTargets returns the other members except gateways, the leader first if it is known.

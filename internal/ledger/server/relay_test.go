@@ -16,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -80,7 +81,7 @@ func TestRelayedWriteWaitsForAKnownLeader(t *testing.T) {
 	s.createLimiters()
 
 	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "")
-	require.ErrorIs(t, err, errRecovering, "without a leader, relayTimeout applies")
+	require.ErrorIs(t, err, rpcerror.ErrRecovering, "without a leader, relayTimeout applies")
 	_, err = s.relayWrite(t.Context(), new(fedfencev1.WriteRequest))
 	require.NoError(t, err)
 

@@ -5,11 +5,12 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 )
 
 func (s studyService) ReviewStudy(ctx context.Context, request *fedfencev1.ReviewStudyRequest) (*fedfencev1.ReviewStudyResponse, error) {
 	if _, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_Review{Review: request.GetReview()},
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(), Kind: &fedfencev1.Command_Review{Review: request.GetReview()},
 	}); err != nil {
 		return nil, err
 	}
@@ -28,8 +29,8 @@ func (s studyService) GetClusterInfo(ctx context.Context, request *fedfencev1.Ge
 	if !request.GetCommitsTime() {
 		return &fedfencev1.GetClusterInfoResponse{Cluster: s.getClusterInfo()}, nil
 	}
-	getAdmittedCall(ctx).releaseSlot()
-	if err := s.timeCommits.awaitBarrier(ctx, 0, s.commitTime); err != nil {
+	limits.GetCall(ctx).ReleaseSlot()
+	if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
 		return nil, err
 	}
 	return &fedfencev1.GetClusterInfoResponse{CompleteBeforeMs: new(s.ledger.GetState().TimeMs), Cluster: s.getClusterInfo()}, nil

@@ -9,40 +9,36 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (
-	// followCoalesceInterval is the least time between two messages that carry
-	// only consent changes. The delay cannot admit a revoked update to a version,
-	// because the ledger checks every manifest at Publish.
-	followCoalesceInterval  = 40 * time.Millisecond
 	followKeepaliveInterval = 900 * time.Millisecond
 	// followLeaderlessTimeout outlasts an election. After it, the aggregator is
 	// better served by another replica.
 	followLeaderlessTimeout = 1500 * time.Millisecond
 )
 
-type roundService struct {
-	*server
-	outdated *outdatedCoordinators
-}
+type roundService struct{ *server }
 
 func (s roundService) Follow(ctx context.Context, request *fedfencev1.FollowRequest, stream *connect.ServerStream[fedfencev1.FollowResponse]) error {
 	position, leaderSeenTime := request.GetAfterPosition(), time.Now()
-	coalesceTimer := time.NewTimer(followCoalesceInterval)
-	defer coalesceTimer.Stop()
+	s.streams.streamCount.Add(1)
+	defer s.streams.streamCount.Add(-1)
+	send := stream.Send
+	if !request.GetAcceptsMandateBlocks() {
+		send = reader.ExpandMandateBlocks(send)
+	}
 	for {
 		studiesChanged := s.ledger.WatchStudies()
 		var err error
-		if position, err = s.ledger.SendChanges(ctx, position, stream.Send); err != nil {
+		if position, err = s.ledger.SendChanges(ctx, position, send); err != nil {
 			return err
 		}
-		coalesceTimer.Reset(followCoalesceInterval)
-		select {
-		case <-studiesChanged:
-		case <-coalesceTimer.C:
-		}
+		timeMs, _ := s.replica.GetLedgerTime()
+		s.streams.awaitTurn(ctx, getCaller(ctx).Name, findFirstCloseMs(s.ledger.ListStudies())-timeMs, studiesChanged)
 		waitCtx, cancel := context.WithTimeout(ctx, followKeepaliveInterval)
 		err = s.ledger.WaitForPosition(waitCtx, position+1)
 		cancel()
@@ -54,7 +50,7 @@ func (s roundService) Follow(ctx context.Context, request *fedfencev1.FollowRequ
 		case err == nil || s.hasLeader():
 			leaderSeenTime = time.Now()
 		case time.Since(leaderSeenTime) > followLeaderlessTimeout:
-			return errNoLeader
+			return rpcerror.ErrNoLeader
 		}
 	}
 }
@@ -67,32 +63,24 @@ func (s *server) hasLeader() bool {
 func (s roundService) Heartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
 	if !s.replica.IsServing() {
 		s.replica.ObservePosition(request.GetKnownPosition())
-		return nil, errRecovering
+		return nil, rpcerror.ErrRecovering
 	}
 	if presence := request.GetPresence(); presence != nil {
 		presence.Name = getCaller(ctx).Name
-		s.outdated.adjustPresence(presence)
 	}
-	response, err := s.sendHeartbeat(ctx, request)
-	if err == nil {
-		s.outdated.observeAggregators(request.GetPresence().GetName(), response.GetAggregators())
-	}
-	return response, err
+	defer s.streams.recordHeartbeat(getCaller(ctx).Name)
+	return s.sendHeartbeat(ctx, request)
 }
 
 func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequest) (*fedfencev1.CommitResponse, error) {
 	switch request.GetCommand().GetKind().(type) {
 	case *fedfencev1.Command_AcquireEpoch, *fedfencev1.Command_OpenRound, *fedfencev1.Command_Publish, *fedfencev1.Command_AbortRound:
 	default:
-		return nil, rejectRequest(reasonInvalidArgument, "command must be acquire_epoch, open_round, publish or abort_round")
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "command must be acquire_epoch, open_round, publish or abort_round")
 	}
 	result, err := s.proposeAsCaller(ctx, request.GetCommand())
 	if err != nil {
 		return nil, err
-	}
-	if publish := request.GetCommand().GetPublish(); publish != nil && result.GetRejection() != nil {
-		study, _ := s.ledger.GetStudy(publish.GetStudyId()) // An unknown study says nothing about the caller's release.
-		s.outdated.observePublication(getCaller(ctx).Name, publish, study)
 	}
 	return &fedfencev1.CommitResponse{Rejection: result.GetRejection(), Position: result.GetRecord().GetPosition()}, nil
 }
@@ -121,7 +109,7 @@ func (s roundService) StageModel(ctx context.Context, request *fedfencev1.StageM
 		holder, err = s.stageModel(ctx, sizeBytes, stage)
 	}
 	if errors.Is(err, modelstore.ErrRoundNotOpened) {
-		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_WRONG_ROUND,
+		return nil, rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_WRONG_ROUND,
 			"study %d has no round %d", request.GetStudyId(), request.GetRound())
 	}
 	if err != nil {

@@ -8,16 +8,20 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/cosignatures"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/history"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -27,10 +31,12 @@ import (
 const (
 	// leadershipTransferTimeout allows three attempts.
 	leadershipTransferTimeout = 1500 * time.Millisecond
-	drainTimeout              = quorumTimeout
+	drainTimeout              = limits.QuorumTimeout
 	drainPollInterval         = 5 * time.Millisecond
 	// flushTimeout lets finished handlers' responses reach the sockets.
 	flushTimeout = 250 * time.Millisecond
+	// Above maxApplyLag, new patients' handshakes wait, so that their clients try another replica.
+	maxApplyLag = 50 * time.Millisecond
 	// maxConnectionCount bounds the memory of connections at about 500 MB.
 	maxConnectionCount = 10_000
 	// maxExtraPendingCount bounds the kernel's memory for connections that wait for their handshake at about 200 MB.
@@ -47,10 +53,13 @@ func RunNode(ctx context.Context, config *node.Config) error {
 }
 
 func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vfs.FS) (err error) {
+	if err := config.CheckFence(); err != nil {
+		return err
+	}
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
-	maintainer := new(modelMaintainer)
-	r, err := startReplica(config, fileSystem, maintainer.isPromotable)
+	var maintainer atomic.Pointer[history.Maintainer]
+	r, err := startReplica(config, fileSystem, func() bool { return maintainer.Load() != nil && maintainer.Load().IsPromotable() })
 	if err != nil {
 		return fmt.Errorf("start replica %s: %w", config.Name, err)
 	}
@@ -78,10 +87,7 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
-	go s.majority.runUntilDone(serving, func() bool {
-		status := s.replica.GetStatus()
-		return status.GetLeader() != "" && !status.GetStalled() || s.replica.GetQueueDelay() > maxIdleQueueDelay
-	})
+	go s.majority.runUntilDone(serving, func() bool { return s.checkLeader() || s.replica.GetQueueDelay() > maxIdleQueueDelay })
 	httpServer, err := s.newHTTPServer(serving, config)
 	if err != nil {
 		return err
@@ -89,14 +95,25 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 	serveErr := make(chan error, 1)
 	go func() { serveErr <- httpServer.ServeListener(listener) }()
 	var maintenance sync.WaitGroup
-	maintainer.server = s
-	maintenance.Go(func() { maintainer.runUntilDone(draining) })
+	maintainer.Store(s.history)
+	maintenance.Go(func() { s.history.RunUntilDone(draining) })
 	maintenance.Go(func() { s.refreshServerList(draining, &config.ServerList) })
 	maintenance.Go(func() { s.followTrust(draining) })
+	maintenance.Go(func() { s.storeLeaderPreference(draining) })
 	maintenance.Go(func() { s.syncAccessLogs(draining) })
+	maintenance.Go(func() { s.runMeter.RunUntilDone(draining, config.ReadClock) })
+	maintenance.Go(func() { s.recordContacts(draining) })
+	maintenance.Go(func() { s.deleteEndedStatuses(draining) })
+	// The calls that finish during the drain wait for the archive.
+	archiving, stopArchiving := context.WithCancel(serving)
+	maintenance.Go(func() { s.archiver.RunUntilDone(archiving) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
+	fenced := make(chan error, 1)
+	go func() { fenced <- config.AwaitFence(draining) }()
 
 	select {
+	case err = <-fenced:
+		_ = closeReplica() // No call in progress may succeed.
 	case <-ctx.Done():
 		r.TransferLeadership(leadershipTransferTimeout)
 	case <-r.WatchShutdown():
@@ -108,6 +125,7 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 	for deadline := time.Now().Add(drainTimeout); s.activeCount.Load() > 0 && time.Now().Before(deadline); {
 		time.Sleep(drainPollInterval)
 	}
+	stopArchiving()
 	maintenance.Wait()
 	_ = closeReplica() // The deferred call returns its error.
 	httpServer.Shutdown(flushTimeout)
@@ -116,9 +134,9 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 
 func startReplica(config *node.Config, fileSystem vfs.FS, isPromotable func() bool) (*replica.Replica, error) {
 	return replica.Start(replica.Config{
-		Cluster: config.Cluster.ID, KnownMembersPath: config.KnownMembersPath, FS: fileSystem,
-		Name: config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
-		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
+		Cluster: config.Cluster.ID, PreviousClusters: config.Cluster.PreviousIDs, KnownMembersPath: config.KnownMembersPath, FS: fileSystem,
+		Name: config.Name, Address: config.Address, Site: config.Site, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
+		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics, AdjustsCoreCount: config.AdjustsCoreCount,
 		DetectOtherMajority: func(addresses []string) bool { return detectOtherMajority(config, addresses) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeerUntilDeadline(ctx, pki.RoleLedger, address, replica.ALPN)
@@ -138,41 +156,41 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	}
 	s.applyTrust()
 	var err error
-	if s.objects, err = s.loadObjectStore(config.ObjectStorePath); err != nil {
-		return nil, err
-	}
-	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
-		return nil, err
-	}
-	s.segments.IsLossAccepted = func(hash segment.Hash) bool {
-		return s.ledger.GetState().AcceptedLosses[statemachine.HistoryItem{Hash: hash}]
-	}
-	if s.models, err = modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
-		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
-		KeepsNoCopies: protocol.IsGateway(s.name), IsSegmentLost: s.trackSegmentLoss,
-		IsLossAccepted: func(studyID uint32, version uint64) bool {
-			return s.ledger.GetState().IsModelLossAccepted(studyID, version)
-		},
-		AllowsArchiveGaps: func() bool { return s.ledger.GetState().ClusterVersion >= historyClusterVersion },
+	if s.history, err = history.Open(draining, history.Config{
+		Node: config, Replica: r, PeerClient: s.peerClient, LocalTransferService: modelTransferService{s}, GetReplicaStatus: s.getReplicaStatus,
+		AwaitBarrier: s.awaitBarrier, AwaitNewEntry: s.awaitNewEntry, ProposeCommands: s.proposeCommands, CommitAsCaller: s.commitAsCaller,
+		AwaitBulkTurn: func(ctx context.Context) error { return s.cpuGate.AwaitTurn(ctx, admission.Bulk) },
 	}); err != nil {
 		return nil, err
 	}
+	s.models = s.history.GetModelStore()
+	if s.archiver, err = s.openArchiver(draining); err != nil {
+		return nil, err
+	}
+	s.cosignatures = cosignatures.OpenCollector(filepath.Join(config.DataDirectory, cosignedFileName))
+	s.registerWitnessMetrics(config.Metrics)
 	s.createLimiters()
 	s.registerMetrics(config.Metrics, config.DataDirectory)
 	return s, nil
 }
 
 func (s *server) checkReadiness() error {
-	switch status := s.replica.GetStatus(); {
-	case s.draining.Err() != nil:
-		return errDraining
+	if s.draining.Err() != nil {
+		return rpcerror.ErrDraining
+	}
+	return checkReplicaReadiness(s.replica.GetStatus())
+}
+
+func checkReplicaReadiness(status *fedfencev1.ReplicaStatus) error {
+	switch {
 	case !status.GetServing():
 		return fmt.Errorf("replica is recovering: %s", status.GetRecoveryState())
 	case status.GetLeader() == "":
-		return errNoLeader
+		return rpcerror.ErrNoLeader
 	case status.GetStalled():
 		return errors.New("replica applies no writes: its own disk, or that of a needed voter, is stalled")
+	case !status.GetMember().GetVoter() && !protocol.IsGateway(status.GetMember().GetName()):
+		return errors.New("replica is a learner: it does not count toward a majority until it has caught up")
 	}
 	return nil
 }
@@ -189,8 +207,10 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 	connectionCount := min(fileLimit/2, maxConnectionCount)
 	return httpserver.New(httpserver.Config{
 		Handler: config.RefuseRevokedNodes(config.ServerList.WrapHandler(s.newHandler())),
-		TLS:     config.NewServerTLSConfig(), StallTimeout: config.StallTimeout, Logger: s.logger,
+		TLS:     s.answerProbes(limitHedges(config.NewServerTLSConfig())), WatchCertificate: config.WatchCertificate, StallTimeout: config.StallTimeout, Logger: s.logger,
 		MaxConnectionCount: connectionCount, GetQueueDelay: s.replica.GetLinkDelay, ReportLoad: s.reportLoad,
+		IsLagging:         func() bool { return s.replica.GetApplyLag() > maxApplyLag },
+		HasBacklog:        func() bool { return s.replica.CountBacklog() >= admission.BatchSizePerCore*governor.GetMaxCoreCount() },
 		ExtraPendingCount: min(max(fileLimit-connectionCount-reservedFileCount, 0), maxExtraPendingCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
 			if identity.Role == pki.RoleLedger {

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -19,11 +20,11 @@ type securityService struct{ *server }
 // RotateSecret needs the certificate authority's signature, because whoever chooses the secret can forge enrollment codes.
 func (s securityService) RotateSecret(ctx context.Context, request *fedfencev1.RotateSecretRequest) (*fedfencev1.RotateSecretResponse, error) {
 	signed, rotation := request.GetRotation(), new(fedfencev1.RotateSecret)
-	if s.node.Cluster.VerifyAuthoritySignature(append([]byte(pki.RotationDomain), signed.GetPayload()...), signed.GetSignature()) != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "rotation is not signed by the certificate authority of cluster %v", s.cluster)
+	if s.node.GetCluster().VerifyAuthoritySignature(append([]byte(pki.RotationDomain), signed.GetPayload()...), signed.GetSignature()) != nil {
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "rotation is not signed by the certificate authority of cluster %v", s.cluster)
 	}
 	if err := proto.Unmarshal(signed.GetPayload(), rotation); err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "rotation: %v", err)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "rotation: %v", err)
 	}
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_RotateSecret{RotateSecret: rotation},
@@ -53,7 +54,7 @@ func (s securityService) ListMemberNames(ctx context.Context, _ *fedfencev1.List
 func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.ListAccessesRequest) (*fedfencev1.ListAccessesResponse, error) {
 	log, callerRole := s.accessLogs[pki.Role(request.GetRole())], getCaller(ctx).Role
 	if log == nil {
-		return nil, rejectRequest(reasonInvalidArgument,
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument,
 			"role is %.40q, expected one of %v", request.GetRole(), slices.Sorted(maps.Keys(s.accessLogs)))
 	}
 	if request.GetPatientId() != "" {
@@ -63,7 +64,7 @@ func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.L
 	}
 	page, err := log.ReadPage(request)
 	if errors.Is(err, accesslog.ErrInvalidPageToken) {
-		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%v", err)
 	}
 	if err != nil {
 		return nil, err

@@ -11,22 +11,25 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/archiving"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/cosignatures"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/history"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
@@ -34,28 +37,22 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// quorumTimeout is how long a request waits for a majority before it fails
-// with Unavailable. It spans several elections.
-const quorumTimeout = 5 * time.Second
-
 // server holds what the services share.
 type server struct {
-	name     string
-	cluster  protocol.ClusterID
-	logger   *slog.Logger
-	replica  *replica.Replica
-	ledger   *statemachine.Ledger
-	models   *modelstore.Store
-	segments *segment.Replicator
-	// objects is nil without an object store.
-	objects              objectstore.Store
-	isObjectStoreFailing atomic.Bool
-	segmentFetches       singleflight.Group
-	modelFetches         *admission.KeyedLimit[pki.Role]
-	isExportingState     atomic.Bool
-	fileChecks           fileChecks
-	peerClient           *http.Client
-	metrics              *metrics
+	name             string
+	cluster          protocol.ClusterID
+	logger           *slog.Logger
+	replica          *replica.Replica
+	ledger           *statemachine.Ledger
+	models           *modelstore.Store
+	history          *history.Maintainer
+	archiver         *archiving.Archiver
+	runMeter         node.RunMeter
+	contactMeter     node.ContactMeter
+	cosignatures     *cosignatures.Collector
+	isExportingState atomic.Bool
+	peerClient       *http.Client
+	metrics          *metrics
 	// seeds are the members that the cluster file lists.
 	seeds []*fedfencev1.Member
 	// node has the secrets, which getSecrets brings up to date.
@@ -65,9 +62,11 @@ type server struct {
 	aggregatorClient *http.Client
 	// revealsEligibility maps a termsKey to the result of classifyStudy.
 	revealsEligibility sync.Map
+	// auditedStudies maps a study's ID to its auditedStudy.
+	auditedStudies sync.Map
 
 	verifier *batchverify.Verifier
-	quotas   rateTables
+	quotas   limits.RateTables
 	cpuGate  *admission.CPUGate
 	// batchCores bounds the cores that verify batches, and leaves one to single writes and to Raft.
 	batchCores *semaphore.Weighted
@@ -80,18 +79,20 @@ type server struct {
 	relaySlots   *semaphore.Weighted
 
 	majority        majorityMonitor
-	timeCommits     sharedBarrier
+	leaderTime      atomic.Pointer[time.Time]
+	timeCommits     barrier.Shared
 	timeRefreshes   timeRefreshes
 	nextDelayReport atomic.Pointer[delayReport]
 	// draining ends when the node begins to shut down.
 	draining    context.Context
 	activeCount atomic.Int64
+	streams     streamPacing
 }
 
 func (s *server) createLimiters() {
 	s.nextDelayReport.Store(newDelayReport())
 	s.majority.leaderlessTimes = make(map[*context.CancelCauseFunc]time.Duration)
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := governor.GetMaxCoreCount()
 	// Verification is about a third of a write's cost. More slots would only shrink the batches.
 	s.verifier = batchverify.NewImmediate(max(1, coreCount/3))
 	s.batchCores = semaphore.NewWeighted(int64(max(1, coreCount-1)))
@@ -105,7 +106,7 @@ func (s *server) newHandler() http.Handler {
 		// Compression costs more CPU than the rest of a request, and defeats size limits.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
-			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
+			return []connect.HandlerOption{connect.WithReadMaxBytes(limits.Policies[spec.Procedure].MaxRequestBytes)}
 		}),
 		limitRequestValues(),
 		connect.WithInterceptors(interceptor{s}),
@@ -114,15 +115,18 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))
 	mux.Handle(fedfencev1connect.NewRegistrarServiceHandler(registrarService{s}, options))
 	mux.Handle(fedfencev1connect.NewEnrollmentServiceHandler(enrollmentService{s}, options))
-	mux.Handle(fedfencev1connect.NewDeviceServiceHandler(deviceService{s}, options))
+	mux.Handle(fedfencev1connect.NewDeviceServiceHandler(deviceService{s, new(statusQueue)}, options))
 	mux.Handle(fedfencev1connect.NewProgressServiceHandler(&progressService{server: s}, options))
 	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
-	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s, new(outdatedCoordinators)}, options))
+	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
+	mux.Handle(fedfencev1connect.NewRecoveryServiceHandler(recoveryService{s}, options))
 	mux.Handle(fedfencev1connect.NewSecurityServiceHandler(securityService{s}, options))
-	mux.Handle(fedfencev1connect.NewHistoryServiceHandler(historyService{s}, options))
+	mux.Handle(fedfencev1connect.NewHistoryServiceHandler(history.Service{Maintainer: s.history}, options))
+	mux.Handle(fedfencev1connect.NewArchiveServiceHandler(archiving.Service{Archiver: s.archiver}, options))
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
 	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
+	mux.Handle(fedfencev1connect.NewWitnessServiceHandler(witnessService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
 	return pki.WrapHandler(newGuard(s, mux))
 }
@@ -135,19 +139,19 @@ func getCaller(ctx context.Context) pki.Identity {
 
 // awaitBarrier makes the local reads that follow it linearizable. A call that only reads needs one barrier.
 func (s *server) awaitBarrier(ctx context.Context) error {
-	call := getAdmittedCall(ctx)
-	if call.hasBarrier {
+	call := limits.GetCall(ctx)
+	if call.HasBarrier {
 		return nil
 	}
 	var err error
-	if interval := call.lane.barrierInterval; interval == 0 {
+	if interval := call.Lane.BarrierInterval; interval == 0 {
 		err = s.majority.runWhileReachable(ctx, s.replica.ReadBarrier)
 	} else {
 		// Closing the replica ends the barrier.
-		err = call.barrier.awaitBarrier(ctx, interval, func() error { return s.majority.runWhileReachable(context.Background(), s.replica.ReadBarrier) })
+		err = call.Barrier.AwaitBarrier(ctx, interval, func() error { return s.majority.runWhileReachable(context.Background(), s.replica.ReadBarrier) })
 	}
-	if call.lane.beginsWithBarrier {
-		call.hasBarrier = err == nil
+	if call.Lane.BeginsWithBarrier {
+		call.HasBarrier = err == nil
 	}
 	return err
 }
@@ -165,12 +169,19 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 		results, err = s.replica.ProposeCommands(ctx, commands...)
 		return err
 	})
+	call := limits.GetCall(ctx)
+	for _, result := range results {
+		call.ArchivePosition = max(call.ArchivePosition, result.GetArchivePosition())
+	}
 	return results, err
 }
 
 // proposeAsCaller proposes a command in the name of the caller's credential.
 // A malformed command is rejected without entering the log.
 func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.Result, error) {
+	if err := s.admitValidity(ctx, command); err != nil {
+		return nil, err
+	}
 	s.setCaller(ctx, command)
 	if rejection := statemachine.ValidateCommand(s.cluster, command); rejection != nil {
 		return &fedfencev1.Result{Rejection: rejection}, nil
@@ -186,6 +197,9 @@ func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Comman
 	results, err := s.proposeCommands(ctx, command)
 	if err != nil {
 		return nil, err
+	}
+	if rejection := results[0].GetRejection(); rejection.GetIsRetryable() {
+		return nil, newWriteError(rejection)
 	}
 	return results[0], nil
 }
@@ -213,7 +227,7 @@ func (s *server) commitAsCaller(ctx context.Context, command *fedfencev1.Command
 	if rejection := result.GetRejection(); rejection != nil && isRevocation(command) {
 		return nil, newWriteError(rejection)
 	} else if rejection != nil {
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	return result.GetRecord(), nil
 }

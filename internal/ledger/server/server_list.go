@@ -13,7 +13,7 @@ const serverListInterval = time.Second
 
 // refreshServerList confirms the advertised list with a majority every serverListInterval, until ctx ends.
 func (s *server) refreshServerList(ctx context.Context, source *node.ServerListSource) {
-	for timeutil.Sleep(ctx, serverListInterval) == nil {
+	for timeutil.SleepUntilMultiple(ctx, serverListInterval) == nil {
 		if reply, err := s.sendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest)); err == nil {
 			source.ConfirmList(reply)
 		}

@@ -19,6 +19,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
@@ -73,7 +74,7 @@ func TestLargeRequestSucceedsOnTheSlowestLink(t *testing.T) {
 	revocation := c.addParticipant().signRevocation()
 	request := new(fedfencev1.WriteBatchRequest)
 	// The body takes longer than the procedure's timeout.
-	for proto.Size(request) < int(longTimeout.Seconds()+1)*8000 {
+	for proto.Size(request) < int(limits.LongTimeout.Seconds()+1)*8000 {
 		request.Writes = append(request.Writes, &fedfencev1.SignedPayload{Payload: make([]byte, 1000)}, revocation)
 	}
 	response, err := c.newSlowClient("").WriteBatch(c.ctx, request)
@@ -87,7 +88,7 @@ func TestUnreadAuditsOfOnePatientAreBoundedAndDelayNoOther(t *testing.T) {
 	c.createStudy()
 	patient, other := c.addParticipant(), c.addParticipant()
 	revocations := new(fedfencev1.WriteBatchRequest)
-	for range patientWriteQuota.burst - 1 {
+	for range limits.PatientWriteQuota.Burst - 1 {
 		revocations.Writes = append(revocations.Writes, patient.signRevocation())
 	}
 	_, err := c.connectAs("", 0).WriteBatch(c.ctx, revocations)
@@ -144,7 +145,7 @@ func TestSlowReadersOfTheCatalogDoNotBlockOthers(t *testing.T) {
 		})
 	}}
 	transport.ForceAttemptHTTP2, transport.DialContext = false, dialer.DialContext
-	for range 2 + int(scanLane.memoryBytes)/responseMemoryFactor/studyCount/proto.Size(terms) {
+	for range 2 + int(limits.ScanLane.MemoryBytes)/limits.ResponseMemoryFactor/studyCount/proto.Size(terms) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.getURL(0)+rpc.StudyServiceListStudiesProcedure, nil)
 		require.NoError(t, err)
 		request.Header.Set("Content-Type", "application/proto")

@@ -8,6 +8,8 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 // maxUnpagedListBytes bounds the answer to a client that does not ask for pages. With its copies it fits in scanLane's memory.
@@ -15,9 +17,9 @@ const maxUnpagedListBytes = 16 << 20
 
 func (s studyService) ListStudies(ctx context.Context, request *fedfencev1.ListStudiesRequest) (*fedfencev1.ListStudiesResponse, error) {
 	caller, response, sizeBytes := getCaller(ctx), &fedfencev1.ListStudiesResponse{Cluster: s.getClusterInfo()}, 0
-	pageBytes := slotBytes
-	if getAdmittedCall(ctx).memory.IsHalfFull() {
-		pageBytes = unchargedBytes / 2 // Many more slow readers then fit before any is evicted.
+	pageBytes := limits.SlotBytes
+	if limits.GetCall(ctx).Memory.IsHalfFull() {
+		pageBytes = limits.UnchargedBytes / 2 // Many more slow readers then fit before any is evicted.
 	}
 	for study := range s.ledger.IterateStudies(request.GetFirstId()) {
 		if !disclosure.IsVisible(caller, study) || request.GetOmitsClosed() && study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
@@ -31,7 +33,7 @@ func (s studyService) ListStudies(ctx context.Context, request *fedfencev1.ListS
 			break
 		}
 		if sizeBytes += estimateStudyBytes(study); sizeBytes > maxUnpagedListBytes {
-			return nil, rejectRequest(reasonInvalidArgument,
+			return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument,
 				"the studies take more than %d bytes: upgrade the client, or set first_id to 1 and follow next_id", maxUnpagedListBytes)
 		}
 		response.Studies = append(response.Studies, study)
@@ -71,7 +73,7 @@ func (s *server) compactAudit(audit *fedfencev1.GetAuditResponse, knownPosition 
 		if err != nil {
 			return err
 		}
-		if entry.Study, err = disclosure.FilterMessage(disclosure.Filter{FindStudy: s.classifyStudy}, compactStudy(study, audit.GetPosition())); err != nil {
+		if entry.Study, err = s.getAuditedStudy(study, audit.GetPosition()); err != nil {
 			return err
 		}
 		for i, terms := range entry.GetTerms() {
@@ -79,4 +81,20 @@ func (s *server) compactAudit(audit *fedfencev1.GetAuditResponse, knownPosition 
 		}
 	}
 	return nil
+}
+
+// auditedStudy is the result of getAuditedStudy for source, which the ledger replaces at each change.
+type auditedStudy struct{ source, compact *fedfencev1.Study }
+
+// getAuditedStudy returns the public part of study for an audit at position. The result is shared.
+func (s *server) getAuditedStudy(study *fedfencev1.Study, position uint64) (*fedfencev1.Study, error) {
+	isCacheable := study.GetTerms().GetApprovalPosition() <= position
+	if cached, found := s.auditedStudies.Load(study.GetId()); found && isCacheable && cached.(auditedStudy).source == study {
+		return cached.(auditedStudy).compact, nil
+	}
+	compact, err := disclosure.FilterMessage(disclosure.Filter{FindStudy: s.classifyStudy}, compactStudy(study, position))
+	if err == nil && isCacheable {
+		s.auditedStudies.Store(study.GetId(), auditedStudy{study, compact})
+	}
+	return compact, err
 }

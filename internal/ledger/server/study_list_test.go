@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -48,7 +49,7 @@ func TestStudiesArePagedAndAWholeListIsNeverTruncated(t *testing.T) {
 	for firstID := uint32(1); firstID != 0; {
 		page, err := researcher.ListStudies(c.ctx, &fedfencev1.ListStudiesRequest{FirstId: firstID, OmitsClosed: true})
 		require.NoError(t, err)
-		require.Less(t, proto.Size(page), 3*slotBytes)
+		require.Less(t, proto.Size(page), 3*limits.SlotBytes)
 		for _, study := range page.GetStudies() {
 			ids = append(ids, study.GetId())
 		}

@@ -5,6 +5,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -16,13 +17,16 @@ type studyService struct{ *server }
 func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest) (*fedfencev1.CreateStudyResponse, error) {
 	create, file, err := buildCreation(request)
 	if err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%v", err)
 	}
-	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}}
+	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Validity: request.GetValidity(), Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}}
+	if err := s.admitValidity(ctx, command); err != nil {
+		return nil, err
+	}
 	s.setCaller(ctx, command)
 	// Validation and the barrier precede staging, so that a request that cannot commit writes no file.
 	if rejection := statemachine.ValidateCommand(s.cluster, command); rejection != nil {
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
@@ -31,7 +35,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 		return nil, err
 	}
 	if rejection := s.checkCreationVersion(command, file); rejection != nil {
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	// After any other outcome of the check, the ledger returns the record of the original request, or refuses.
 	if s.ledger.CheckCommand(command).GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {
@@ -39,7 +43,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 			return nil, err
 		}
 		staging := &fedfencev1.StageInitialModelRequest{StudyName: request.GetName(), Model: file}
-		if create.ModelHolders, err = s.stageOnMajority(ctx, staging); err != nil {
+		if create.ModelHolders, err = s.history.StageOnMajority(ctx, staging); err != nil {
 			return nil, err
 		}
 	}
@@ -48,9 +52,9 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 		return nil, err
 	}
 	if rejection := result.GetRejection(); rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {
-		return nil, newUnavailableError("membership changed while the initial model was staged")
+		return nil, rpcerror.NewUnavailable("membership changed while the initial model was staged")
 	} else if rejection != nil {
-		return nil, newRejectionError(rejection)
+		return nil, rpcerror.WrapRejection(rejection)
 	}
 	study, err := s.readStudy(ctx, result.GetRecord().GetStudyId())
 	if err != nil {
@@ -62,7 +66,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 // checkCreationVersion is CheckProposal for a study whose initial model is file.
 func (s studyService) checkCreationVersion(command *fedfencev1.Command, file []byte) *fedfencev1.Rejection {
 	if version := s.ledger.GetState().ClusterVersion; version < statemachine.QuotaClusterVersion && tensor.HasNarrowConstants(file) {
-		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION,
+		return rpcerror.NewRejection(fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION,
 			"initial_model has more than 2^24 values, which needs cluster version %d, but the ledger is at %d", statemachine.QuotaClusterVersion, version)
 	}
 	return s.ledger.CheckProposal(command)
@@ -71,9 +75,9 @@ func (s studyService) checkCreationVersion(command *fedfencev1.Command, file []b
 func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest) (response *fedfencev1.AmendTermsResponse, err error) {
 	amend, err := buildAmendment(request)
 	if err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%v", err)
 	}
-	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_AmendTerms{AmendTerms: amend}}
+	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Validity: request.GetValidity(), Kind: &fedfencev1.Command_AmendTerms{AmendTerms: amend}}
 	if request.GetDryRun() {
 		err = s.checkAsCaller(ctx, command)
 	} else {
@@ -113,14 +117,14 @@ func (s *server) checkAsCaller(ctx context.Context, command *fedfencev1.Command)
 	command.RequestId = new(protocol.ID)[:]
 	s.setCaller(ctx, command)
 	if rejection := s.ledger.CheckCommand(command); rejection != nil {
-		return newRejectionError(rejection)
+		return rpcerror.WrapRejection(rejection)
 	}
 	return nil
 }
 
 func (s studyService) SetStudyState(ctx context.Context, request *fedfencev1.SetStudyStateRequest) (*fedfencev1.SetStudyStateResponse, error) {
 	if _, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(),
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
 		Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{
 			StudyId: request.GetStudyId(), State: request.GetState(), StartTimeMs: request.GetStartTimeMs(),
 		}},

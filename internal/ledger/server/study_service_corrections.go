@@ -9,12 +9,13 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
 func (s studyService) RollBackStudy(ctx context.Context, request *fedfencev1.RollBackStudyRequest) (*fedfencev1.RollBackStudyResponse, error) {
 	rollback := &fedfencev1.Rollback{StudyId: request.GetStudyId(), SourceVersion: request.GetSourceVersion()}
-	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_Rollback{Rollback: rollback}}
+	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Validity: request.GetValidity(), Kind: &fedfencev1.Command_Rollback{Rollback: rollback}}
 	var model []byte
 	_, err := s.resolveVersion(ctx, rollback.StudyId, &rollback.SourceVersion)
 	if err == nil {
@@ -28,7 +29,7 @@ func (s studyService) RollBackStudy(ctx context.Context, request *fedfencev1.Rol
 	if err != nil {
 		return nil, err
 	}
-	if err := s.replicateRollback(ctx, rollback.StudyId, record.GetVersion(), model); err != nil {
+	if err := s.history.ReplicateRollback(ctx, rollback.StudyId, record.GetVersion(), model); err != nil {
 		return nil, err
 	}
 	response, err := s.GetVersion(ctx, &fedfencev1.GetVersionRequest{StudyId: rollback.StudyId, Number: new(record.GetVersion())})
@@ -45,7 +46,7 @@ func (s studyService) keepRollbackRejected(ctx context.Context, command *fedfenc
 	command.GetRollback().ModelHash = statemachine.GetAbsentModelHash()
 	result, err := s.proposeAsCaller(ctx, command)
 	if rejection := result.GetRejection(); rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS {
-		return newRejectionError(rejection)
+		return rpcerror.WrapRejection(rejection)
 	}
 	return cmp.Or(err, cause)
 }
@@ -53,7 +54,7 @@ func (s studyService) keepRollbackRejected(ctx context.Context, command *fedfenc
 func (s studyService) ExcludeMandates(ctx context.Context, request *fedfencev1.ExcludeMandatesRequest) (*fedfencev1.ExcludeMandatesResponse, error) {
 	exclusion := &fedfencev1.ExcludeMandates{StudyId: request.GetStudyId(), Indexes: request.GetIndexes(), Reason: request.GetReason()}
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion},
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(), Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion},
 	})
 	return &fedfencev1.ExcludeMandatesResponse{Position: record.GetPosition()}, err
 }

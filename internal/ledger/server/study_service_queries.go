@@ -23,8 +23,8 @@ func (s studyService) RequestQuery(ctx context.Context, request *fedfencev1.Requ
 		refusal = ""
 	}
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
-		RequestId: request.GetRequestId(),
-		Kind:      &fedfencev1.Command_RequestQuery{RequestQuery: &fedfencev1.RequestQuery{StudyId: request.GetStudyId(), Query: request.GetQuery(), Refusal: refusal}},
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
+		Kind: &fedfencev1.Command_RequestQuery{RequestQuery: &fedfencev1.RequestQuery{StudyId: request.GetStudyId(), Query: request.GetQuery(), Refusal: refusal}},
 	})
 	return &fedfencev1.RequestQueryResponse{Position: record.GetPosition()}, err
 }

@@ -13,6 +13,8 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -32,7 +34,7 @@ func (s studyService) readStudy(ctx context.Context, id uint32) (*fedfencev1.Stu
 	}
 	study, err := s.ledger.GetStudy(id)
 	if errors.Is(err, statemachine.ErrNotFound) {
-		return nil, rejectRequest(reasonNotFound, "study %d does not exist", id)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonNotFound, "study %d does not exist", id)
 	}
 	return study, err
 }
@@ -44,14 +46,14 @@ func (s studyService) readAuthorizedStudy(ctx context.Context, id uint32) (*fedf
 		return nil, err
 	}
 	if caller := getCaller(ctx); !disclosure.IsReader(caller, study) {
-		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_NOT_OWNER, "researcher %s does not own study %d", caller.Name, id)
+		return nil, rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_NOT_OWNER, "researcher %s does not own study %d", caller.Name, id)
 	}
 	return study, nil
 }
 
 func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
 	if request.GetStudy() == nil {
-		return nil, rejectRequest(reasonInvalidArgument, "neither id nor name is set")
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "neither id nor name is set")
 	}
 	// The only error is ErrNotFound, with a nil study.
 	study, _ := s.ledger.GetStudy(request.GetId())
@@ -61,7 +63,7 @@ func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudy
 		name = fmt.Sprintf("%.80q", key.Name)
 	}
 	if !disclosure.IsVisible(getCaller(ctx), study) {
-		return nil, rejectRequest(reasonNotFound, "study %s does not exist, or is not approved", name)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonNotFound, "study %s does not exist, or is not approved", name)
 	}
 	return &fedfencev1.GetStudyResponse{Study: study, Cluster: s.getClusterInfo()}, nil
 }
@@ -75,7 +77,7 @@ func (s studyService) resolveVersion(ctx context.Context, studyID uint32, number
 	case number == nil:
 		return study.GetHeadVersion(), nil
 	case *number > study.GetHeadVersion():
-		return 0, rejectRequest(reasonNotFound, "study %d has no version %d: its head is version %d", studyID, *number, study.GetHeadVersion())
+		return 0, rpcerror.RejectRequest(rpcerror.ReasonNotFound, "study %d has no version %d: its head is version %d", studyID, *number, study.GetHeadVersion())
 	}
 	return *number, nil
 }
@@ -117,10 +119,13 @@ func (s *server) readModel(ctx context.Context, studyID uint32, version uint64) 
 	if study.GetConfig().GetFedAdam() != nil {
 		sizeBytes *= 3 // The file also has two moments of each parameter.
 	}
-	if err := getAdmittedCall(ctx).reserveResponse(ctx, sizeBytes+slotBytes); err != nil {
+	if err := limits.GetCall(ctx).ReserveResponse(ctx, sizeBytes+limits.SlotBytes); err != nil {
 		return nil, nil, err
 	}
-	return s.fetchModel(ctx, studyID, version)
+	if model, hash, err = s.history.ReadModel(ctx, studyID, version); err == nil && len(model) == 0 {
+		return nil, nil, rpcerror.RejectRequest(rpcerror.ReasonNotFound, "study %d has no version %d: a restore skipped the number, because a lost version may have had it", studyID, version)
+	}
+	return model, hash, err
 }
 
 // listRequest is a ListVersionsRequest or a ListRoundsRequest.
@@ -133,7 +138,7 @@ type listRequest interface {
 func listPage[T any](ctx context.Context, s studyService, request listRequest, list func(*reader.Reader, uint32, uint64, int) ([]T, error)) ([]T, error) {
 	limit := int(request.GetLimit())
 	if limit > maxListCount {
-		return nil, rejectRequest(reasonInvalidArgument, "limit is %d, expected at most %d", limit, maxListCount)
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "limit is %d, expected at most %d", limit, maxListCount)
 	}
 	if limit == 0 {
 		limit = maxListCount
@@ -176,7 +181,7 @@ func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.Watch
 		isComplete := false
 		if err := sendMessage(ctx, s.server, stream, func(message *fedfencev1.WatchRoundsResponse) (err error) {
 			endPosition := s.ledger.GetState().Position
-			message.Rounds, position, err = s.ledger.ListRoundEvents(position, slotBytes)
+			message.Rounds, position, err = s.ledger.ListRoundEvents(position, limits.SlotBytes)
 			message.Position, isComplete = position, position >= endPosition
 			message.Rounds = slices.DeleteFunc(message.Rounds, func(round *fedfencev1.Round) bool {
 				study, _ := s.ledger.GetStudy(round.GetStudyId()) // A nil study has no owner.
@@ -196,5 +201,5 @@ func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.Watch
 		case <-time.After(watchKeepaliveInterval):
 		}
 	}
-	return errNoLeader
+	return rpcerror.ErrNoLeader
 }

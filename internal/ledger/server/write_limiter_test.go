@@ -13,21 +13,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestWriteLimiterIsPerPatientAndRefills(t *testing.T) {
-	limiter, now := new(rateTables), time.Now()
-	flooding, other := []charge{{patientWriteQuota, account{patient: protocol.NewID()}, 1}}, []charge{{patientWriteQuota, account{patient: protocol.NewID()}, 1}}
-	for range patientWriteQuota.burst {
-		require.True(t, limiter.takeTokens(flooding, now))
+	limiter, now := new(limits.RateTables), time.Now()
+	flooding, other := []limits.Charge{{Quota: limits.PatientWriteQuota, Account: limits.Account{Patient: protocol.NewID()}, Amount: 1}}, []limits.Charge{{Quota: limits.PatientWriteQuota, Account: limits.Account{Patient: protocol.NewID()}, Amount: 1}}
+	for range limits.PatientWriteQuota.Burst {
+		require.True(t, limiter.TakeTokens(flooding, now))
 	}
-	require.False(t, limiter.takeTokens(flooding, now))
-	require.True(t, limiter.takeTokens(other, now))
-	require.True(t, limiter.takeTokens(flooding, now.Add(patientWriteQuota.interval)))
-	require.False(t, limiter.takeTokens(flooding, now.Add(patientWriteQuota.interval)))
+	require.False(t, limiter.TakeTokens(flooding, now))
+	require.True(t, limiter.TakeTokens(other, now))
+	require.True(t, limiter.TakeTokens(flooding, now.Add(limits.PatientWriteQuota.Interval)))
+	require.False(t, limiter.TakeTokens(flooding, now.Add(limits.PatientWriteQuota.Interval)))
 }
 
 func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
@@ -63,14 +64,16 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, c.getPosition(), state.GetState().Position)
 	s := &server{ledger: state, metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}
-	primary := account{patient: patient.id, keyGeneration: 1}
-	exhaustQuota := func(q *quota) {
-		s.quotas.tables = nil
-		for _, a := range []account{primary, {patient: patient.id, keyGeneration: 1, isSecondary: true}} {
-			s.quotas.getTable(q, time.Now()).raiseDebt(a, 1000*time.Hour, time.Now())
+	primary := limits.Account{Patient: patient.id, KeyGeneration: 1}
+	exhaustQuota := func(q *limits.Quota) {
+		s.quotas = limits.RateTables{}
+		for _, a := range []limits.Account{primary, {Patient: patient.id, KeyGeneration: 1, IsSecondary: true}} {
+			// A charge in the future leaves a debt until then.
+			require.True(t, s.quotas.TakeTokens([]limits.Charge{{Quota: q, Account: a, Amount: 0}}, time.Now()))
+			require.True(t, s.quotas.TakeTokens([]limits.Charge{{Quota: q, Account: a, Amount: 0}}, time.Now().Add(1000*time.Hour)))
 		}
 	}
-	exhaustQuota(patientWriteQuota)
+	exhaustQuota(limits.PatientWriteQuota)
 	var proposed []*fedfencev1.Command
 	awaitTokens := func(revocations ...*fedfencev1.SignedPayload) error {
 		ctx, cancel := context.WithTimeout(c.ctx, 2*limiterRetryInterval)
@@ -79,7 +82,7 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 		for _, revocation := range revocations {
 			commands = append(commands, &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}})
 		}
-		charges, err := s.computeCharges(slices.Repeat([]account{primary}, len(commands)), commands)
+		charges, err := s.computeCharges(slices.Repeat([]limits.Account{primary}, len(commands)), commands)
 		require.NoError(t, err)
 		return s.awaitWriteTokens(ctx, charges, commands, func(context.Context) error { return nil },
 			func(_ context.Context, exempt ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
@@ -97,7 +100,7 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	require.Same(t, ending, proposed[0].GetRevocation())
 
 	// Beyond the byte rate, only a write that adds a record and ends no mandate waits.
-	exhaustQuota(patientByteQuota)
+	exhaustQuota(limits.PatientByteQuota)
 	require.NoError(t, awaitTokens(ending))
 	require.NoError(t, awaitTokens(oldRevocation))
 	require.ErrorIs(t, awaitTokens(ending, patient.signRevocation()), errWriteRate)
@@ -115,18 +118,18 @@ func TestRevocationDoesNotExemptItsBatchFromWriteLimiter(t *testing.T) {
 	require.NoError(t, err)
 	response, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: revocations})
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), patientWriteQuota.maxDebt-patientWriteQuota.getBurstDuration())
+	require.GreaterOrEqual(t, time.Since(startTime), limits.PatientWriteQuota.MaxDebt-limits.PatientWriteQuota.GetBurstDuration())
 	require.Len(t, response.GetOutcomes()[0].GetReceipt().GetEnded(), 1)
 	require.Equal(t, response.GetOutcomes()[0].GetReceipt().GetPosition()+1, response.GetOutcomes()[1].GetReceipt().GetPosition())
 }
 
 func TestOnePatientAddsAtMost27MegabytesPerDay(t *testing.T) {
-	limiter, startTime, totalBytes := new(rateTables), time.Now(), 0
-	largeGrant := []charge{{patientByteQuota, account{patient: protocol.NewID()}, 6000}}
+	limiter, startTime, totalBytes := new(limits.RateTables), time.Now(), 0
+	largeGrant := []limits.Charge{{Quota: limits.PatientByteQuota, Account: limits.Account{Patient: protocol.NewID()}, Amount: 6000}}
 	for elapsed := time.Duration(0); elapsed < 24*time.Hour; elapsed += 100 * time.Millisecond {
-		if limiter.takeTokens(largeGrant, startTime.Add(elapsed)) {
-			totalBytes += largeGrant[0].amount
-		} else if totalBytes < int(patientByteQuota.burst) {
+		if limiter.TakeTokens(largeGrant, startTime.Add(elapsed)) {
+			totalBytes += largeGrant[0].Amount
+		} else if totalBytes < int(limits.PatientByteQuota.Burst) {
 			t.Fatalf("a write was delayed after %d bytes, within the burst", totalBytes)
 		}
 	}
@@ -205,10 +208,10 @@ func TestRejectedGrantsNeverCauseTheRefusalOfAValidOne(t *testing.T) {
 }
 
 func TestDeviceRevocationsDoNotUseTheQuotaOfGrants(t *testing.T) {
-	var quotas rateTables
+	var quotas limits.RateTables
 	header, now := protocol.Header{Patient: protocol.NewID(), KeyGeneration: 1}, time.Now()
 	takeBurst := func(payload protocol.Payload) bool {
-		return quotas.takeTokens([]charge{{patientWriteQuota, getSignerAccount(payload), int(patientWriteQuota.burst)}}, now)
+		return quotas.TakeTokens([]limits.Charge{{Quota: limits.PatientWriteQuota, Account: getSignerAccount(payload), Amount: int(limits.PatientWriteQuota.Burst)}}, now)
 	}
 	require.True(t, takeBurst(&protocol.Revocation{Header: header, GrantPosition: 1}))
 	require.False(t, takeBurst(&protocol.Revocation{Header: header, GrantPosition: 1}))

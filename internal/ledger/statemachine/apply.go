@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // Entry is a committed Raft entry. The ledger retains what it refers to.
@@ -38,7 +40,7 @@ type Entry struct {
 type transaction struct {
 	rules
 	batch *pebble.Batch
-	// batchErr is the first error of a write to batch.
+	// batchErr is the first storage error of an accepted command.
 	batchErr error
 	// accepted holds this entry's records, which the database does not have yet, by identity key.
 	accepted map[string]*fedfencev1.Record
@@ -46,6 +48,8 @@ type transaction struct {
 	rejections map[string][]byte
 	// authorizationCounts counts this entry's rows of authorizedKeyTable, by patient and key generation.
 	authorizationCounts map[string]int
+	// linkedDevices caches the results of loadLinkedDevices.
+	linkedDevices map[string]map[protocol.ID]bool
 	// ownsStudies is set once head.studies is no longer shared with the previous head.
 	ownsStudies bool
 	// completedBlock is set if a version completed a block of the audit index.
@@ -127,7 +131,7 @@ func (l *Ledger) parseLoggedCommand(message *fedfencev1.Command, isInitialVersio
 	} else if err != nil {
 		return nil, nil, err
 	}
-	parsed, rejection := (&command{Command: effective, recorded: message}).parseMessage(l.options.Cluster)
+	parsed, rejection := (&command{Command: effective, recorded: message}).parseMessage(l.options.listClusters())
 	return parsed, rejection, nil
 }
 
@@ -153,13 +157,25 @@ func beginTransaction(s *store, previous *head, entry Entry) *transaction {
 	return t
 }
 
-// finishBatch commits the batch unless err is set, and releases it.
+// finishBatch queues the batch, or releases it if err is set.
 func (t *transaction) finishBatch(err error) error {
 	t.setRow(schema.ProgressTable.NewKey(), appendProgress(t.buffer[:0], t.State))
-	if err = errors.Join(err, t.batchErr); err == nil {
-		err = t.batch.Commit(pebble.NoSync)
+	if err = errors.Join(err, t.batchErr); err != nil {
+		return errors.Join(err, t.batch.Close())
 	}
-	return errors.Join(err, t.batch.Close())
+	s := t.store
+	number, err := s.db.QueueBatch(t.batch)
+	s.queuedRecords = slices.DeleteFunc(s.queuedRecords, func(earlier queuedRecords) bool { return s.db.IsCommitted(earlier.batchNumber) })
+	if len(t.accepted) > 0 {
+		s.queuedRecords = append(s.queuedRecords, queuedRecords{number, t.accepted})
+	}
+	return err
+}
+
+// queuedRecords are the transaction.accepted of a batch that may still be in the database's queue.
+type queuedRecords struct {
+	batchNumber uint64
+	accepted    map[string]*fedfencev1.Record
 }
 
 // applyCommands completes the result of each command that is not nil.
@@ -167,7 +183,7 @@ func (t *transaction) applyCommands(clusterVersion uint32, commands []*command, 
 	t.store.tableMutex.Lock()
 	defer t.store.tableMutex.Unlock()
 	t.store.tableHead = t.head
-	if err := t.raiseClusterVersion(clusterVersion); err != nil {
+	if err := errors.Join(t.raiseClusterVersion(clusterVersion), t.deleteExpiredRejections()); err != nil {
 		return err
 	}
 	for i, c := range commands {
@@ -178,6 +194,9 @@ func (t *transaction) applyCommands(clusterVersion uint32, commands []*command, 
 		if results[i].Record, results[i].Rejection, err = t.applyCommand(c); err != nil {
 			return err
 		}
+		if t.LogArchive.GetAttached() {
+			results[i].ArchivePosition = cmp.Or(results[i].Record.GetPosition(), t.Position)
+		}
 	}
 	return nil
 }
@@ -186,6 +205,9 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	if hash := c.GetRejectGrant(); hash != nil {
 		rejection, err := t.storeUnauthenticatedGrant(hash)
 		return nil, rejection, err
+	}
+	if c.GetStoreDeviceReports() != nil {
+		return nil, t.storeDeviceReports(c), nil
 	}
 	rejection := t.checkCommand(c)
 	if rejection != nil || t.canBeRepetition(c) {
@@ -199,15 +221,22 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
 		}
 	}
-	isUnauthenticated, err := t.hasFailedAuthentication(getSignedWrite(c.Command))
+	isUnauthenticated, err := t.hasFailedAuthentication(GetSignedWrite(c.Command))
 	switch {
-	case err != nil:
+	case err != nil, rejection != nil:
+	case c.authorizedKey != nil:
+		rejection, err = t.checkAuthorizedKeyCount(c)
+	case c.GetDeviceLink() != nil:
+		rejection, err = t.checkLinkedDeviceCount(c)
+	}
+	switch {
+	case err != nil, protocol.NamesExchange(c.payload): // A late copy of such a revocation may apply, which fails safe.
+	case c.hasExpiry():
+		rejection, err = t.keepRejectedUntilExpiry(c, rejection)
 	case isUnauthenticated:
 		rejection = newRejection(reasonBadSignature, "this write was rejected before its key was enrolled or authorized, which is final: sign one with a new nonce")
 	case c.grant != nil, c.GetRevocation() != nil && c.revokedGrantPosition == 0 && t.ClusterVersion >= QuotaClusterVersion:
 		rejection, err = t.keepGrantRejected(c, rejection)
-	case c.authorizedKey != nil && rejection == nil:
-		rejection, err = t.checkAuthorizedKeyCount(c)
 	case IsStudyCall(c.Command):
 		rejection, err = t.keepCallRejected(c, rejection)
 	case c.GetRegistrarRevoke() != nil, c.GetRotateKey() != nil && c.GetRotateKey().KeyGeneration == 0:
@@ -232,7 +261,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 // accepted before. It reads only memory.
 func (t *transaction) canBeRepetition(c *command) bool {
 	if c.GetRevocation() != nil {
-		return t.store.patients.getPatient(c.patient).getLink(c.consentStudy).revocations.mayContain(newIdentityFilter(c.identityKey))
+		return t.store.patients.getPatient(c.patient).getLink(c.consentStudy).revocations.mayContain(c.getIdentityFilter())
 	}
 	// An accepted enrollment or grant falsifies its own precondition forever.
 	return c.grant == nil && c.GetEnroll() == nil
@@ -240,13 +269,31 @@ func (t *transaction) canBeRepetition(c *command) bool {
 
 // findOriginalRecord returns the record that has the command's identity, or nil.
 func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error) {
-	if record := t.accepted[string(c.identityKey)]; record != nil {
+	for _, k := range t.listIdentityKeys(c) {
+		if record, err := t.findRecordByIdentity(c, k); record != nil || err != nil {
+			return record, err
+		}
+	}
+	return nil, nil
+}
+
+func (t *transaction) findRecordByIdentity(c *command, identityKey schema.Key) (*fedfencev1.Record, error) {
+	if record := t.accepted[string(identityKey)]; record != nil {
 		return record, nil
 	}
+	if slices.ContainsFunc(t.store.queuedRecords, func(earlier queuedRecords) bool { return earlier.accepted[string(identityKey)] != nil }) {
+		return readRecordByIdentity(t.store.db.DB, identityKey, c.recorded)
+	}
+	// Most lookups find nothing, and must not wait for the queue.
+	return readRecordByIdentity(t.store.db.DB.DB, identityKey, c.recorded)
+}
+
+// readRecordByIdentity returns nil if no record has identityKey, which is that of repeated.
+func readRecordByIdentity(liveRows pebble.Reader, identityKey schema.Key, repeated *fedfencev1.Command) (*fedfencev1.Record, error) {
 	var position uint64
-	err := schema.ReadRow(t.store.db, c.identityKey, func(value []byte) error {
+	err := schema.ReadRow(liveRows, identityKey, func(value []byte) error {
 		if len(value) < 8 {
-			return schema.NewMalformedRowError(schema.Table(c.identityKey[0]))
+			return schema.NewMalformedRowError(schema.Table(identityKey[0]))
 		}
 		position = binary.BigEndian.Uint64(value)
 		return nil
@@ -258,8 +305,8 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 		return nil, err
 	}
 	var record *fedfencev1.Record
-	err = schema.ReadRequiredRow(t.store.db.DB, schema.GetRecordKey(position), func(value []byte) (err error) {
-		record, err = schema.RecordRow(value).ParseOriginal(c.recorded)
+	err = schema.ReadRequiredRow(liveRows, schema.GetRecordKey(position), func(value []byte) (err error) {
+		record, err = schema.RecordRow(value).ParseOriginal(repeated)
 		return err
 	})
 	return record, err
@@ -269,7 +316,7 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 // change. A retry may have another signature, credential, or model holders.
 func isRepetition(message, original *fedfencev1.Command) bool {
 	switch {
-	case message.GetGrant() != nil || message.GetRevocation() != nil || message.GetKeyAuthorization() != nil:
+	case GetSignedWrite(message) != nil:
 		return true
 	case message.GetEnroll() != nil:
 		return bytes.Equal(message.GetEnroll().PublicKey, original.GetEnroll().GetPublicKey())
@@ -277,10 +324,10 @@ func isRepetition(message, original *fedfencev1.Command) bool {
 	return proto.Equal(schema.RemoveAttemptFields(message), schema.RemoveAttemptFields(original))
 }
 
+func (t *transaction) recordError(err error) { t.batchErr = cmp.Or(t.batchErr, err) }
+
 func (t *transaction) setRow(k schema.Key, value []byte) {
-	if err := t.batch.Set(k, value, nil); err != nil && t.batchErr == nil {
-		t.batchErr = err
-	}
+	t.recordError(t.batch.Set(k, value, nil))
 }
 
 // setMessage leaves the serialized message in t.buffer.
@@ -290,7 +337,5 @@ func (t *transaction) setMessage(k schema.Key, message proto.Message) {
 }
 
 func (t *transaction) deleteRow(k schema.Key) {
-	if err := t.batch.Delete(k, nil); err != nil && t.batchErr == nil {
-		t.batchErr = err
-	}
+	t.recordError(t.batch.Delete(k, nil))
 }

@@ -180,7 +180,7 @@ func TestLiveStateAnswersEveryRepetitionWithoutSegments(t *testing.T) {
 			require.Equal(t, reasonAlreadyExists, results[1].GetRejection().GetReason(), results[1])
 		}
 	}
-	mandates, err := m.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, m.key, 0, nil)
+	mandates, err := m.ledger.ListDeviceMandates(protocol.PatientID{}, m.key, 0)
 	require.NoError(t, err)
 	require.Len(t, mandates.GetMandates(), 1)
 	_, err = m.ledger.SendChanges(t.Context(), 1, func(*fedfencev1.FollowResponse) error { return nil })

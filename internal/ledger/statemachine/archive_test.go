@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
@@ -67,6 +68,7 @@ func describeHistory(t *testing.T, l *Ledger, size uint64) [][]byte {
 }
 
 func TestMigrationSurvivesACrashAtEveryWrite(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	m := newAgedMachine(t)
 	size := m.ledger.GetState().Position
 	expected := describeHistory(t, m.ledger, size)

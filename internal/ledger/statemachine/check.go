@@ -52,7 +52,8 @@ type rules struct {
 }
 
 func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
-	if rejection := r.checkClusterVersion(findValueVersion(c.Command)); rejection != nil {
+	r.resolveStudyName(c)
+	if rejection := cmp.Or(r.checkClusterVersion(findValueVersion(c.Command)), r.checkValidity(c)); rejection != nil {
 		return rejection
 	}
 	if rejection := cmp.Or(r.checkCredential(c.Credential), r.checkCodeIssuer(c.Command), r.checkNodeTrust(c)); rejection != nil {
@@ -63,7 +64,8 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		if r.store.patients.getPatient(c.patient).getKeyGeneration() != 0 {
 			return newRejection(reasonAlreadyExists, "patient_id is already enrolled with another key: rotate the key instead")
 		}
-	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_KeyAuthorization:
+	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_KeyAuthorization,
+		*fedfencev1.Command_DeviceLink, *fedfencev1.Command_DeviceRemoval:
 		return r.checkWrite(c)
 	case *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
 		generation := r.store.patients.getPatient(c.patient).getKeyGeneration()
@@ -102,8 +104,10 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		return r.checkReview(kind.Review)
 	case *fedfencev1.Command_RegisterCredential:
 		return r.checkRegistration(kind.RegisterCredential)
+	case *fedfencev1.Command_LogArchiveEvent:
+		return r.checkLogArchiveEvent(kind.LogArchiveEvent)
 	case *fedfencev1.Command_MarkBenchmarkCluster:
-		if r.Position != 0 {
+		if !r.isUnused() {
 			return newRejection(reasonAlreadyExists, "the ledger has %d records, but only an empty one can become a benchmark cluster", r.Position)
 		}
 	}
@@ -141,12 +145,19 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 		return newRejection(reasonStaleKeyGeneration, "key generation %d was replaced by a key rotation", c.keyGeneration)
 	case c.revokedGrantPosition != 0:
 		return r.checkDeviceRevocation(c)
+	case c.GetDeviceLink() != nil:
+		return r.checkDevicesNotRemoved(c.patient, c.deviceKey)
+	case c.studyName != "" && c.consentStudy == unresolvedStudy:
+		return newRejection(reasonNotFound, "study %q does not exist", c.studyName)
 	case c.consentStudy == protocol.AllStudies:
 		return nil
 	case c.grant == nil || r.getStudy(c.consentStudy) == nil:
 		return r.checkStudyExists(c.consentStudy)
 	}
-	if rejection := r.checkAccountOpen(c.patient); rejection != nil {
+	if rejection := cmp.Or(r.checkAccountOpen(c.patient), r.checkReconciliation(c.patient)); rejection != nil {
+		return rejection
+	}
+	if rejection := r.checkDevicesNotRemoved(c.patient, c.grant.DeviceKeys...); rejection != nil {
 		return rejection
 	}
 	study := r.getStudy(c.consentStudy)
@@ -169,14 +180,17 @@ func (r rules) checkOwner(actor string, studyID uint32) *fedfencev1.Rejection {
 }
 
 // FindEndedMandates returns the active mandates that the command would end now.
-// It reads only memory, and so takes a resent revocation for a new one.
+// It takes a resent revocation for a new one.
 func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.MandateRef {
-	if message.GetGrant() == nil && message.GetRevocation() == nil && message.GetRegistrarRevoke() == nil && message.GetRotateKey() == nil {
+	if cmp.Or(message.GetGrant(), message.GetRevocation(), message.GetDeviceRemoval()) == nil && message.GetRegistrarRevoke() == nil && message.GetRotateKey() == nil {
 		return nil
 	}
-	c, rejection := parseCommand(l.options.Cluster, message)
+	c, rejection := parseCommand(l.options.listClusters(), message)
 	if rejection != nil {
 		return nil
+	}
+	if message.GetDeviceRemoval() != nil {
+		return l.findDeviceMandates(c)
 	}
 	r := l.lockRules()
 	defer r.store.tableMutex.RUnlock()
@@ -188,7 +202,7 @@ func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.Ma
 
 // CheckCommand returns the rejection that a new command would get now, or nil. It changes nothing.
 func (l *Ledger) CheckCommand(message *fedfencev1.Command) *fedfencev1.Rejection {
-	c, rejection := parseCommand(l.options.Cluster, message)
+	c, rejection := parseCommand(l.options.listClusters(), message)
 	if rejection = cmp.Or(rejection, l.CheckProposal(message)); rejection != nil {
 		return rejection
 	}

@@ -18,8 +18,10 @@ const (
 	signedTermsVersion = 2
 	// QuotaClusterVersion bounds what callers store. It gates every command, field and rule that version 2 lacks.
 	QuotaClusterVersion = 3
+	// ArchiveClusterVersion adds the log archive. It gates every command, field and rule that version 3 lacks.
+	ArchiveClusterVersion = 4
 	// MaxClusterVersion is the latest version that this build applies.
-	MaxClusterVersion = QuotaClusterVersion
+	MaxClusterVersion = ArchiveClusterVersion
 )
 
 // ErrUnsupported means that only a newer build can interpret an entry or the
@@ -28,16 +30,46 @@ var ErrUnsupported = errors.New("this build is too old")
 
 // fieldVersions has each field of a command that the initial cluster version lacks.
 var fieldVersions = map[protoreflect.FullName]uint32{
+	"fedfence.v1.Command.reconcile_accounts":     ArchiveClusterVersion,
+	"fedfence.v1.RoundCounts.lost":               ArchiveClusterVersion,
+	"fedfence.v1.RoundCounts.accepted_alone":     ArchiveClusterVersion,
+	"fedfence.v1.RoundCounts.lost_shares":        ArchiveClusterVersion,
+	"fedfence.v1.Restore.log_complete":           ArchiveClusterVersion,
+	"fedfence.v1.Restore.gap_duration_ms":        ArchiveClusterVersion,
+	"fedfence.v1.Restore.witnesses":              ArchiveClusterVersion,
+	"fedfence.v1.Restore.registrars":             ArchiveClusterVersion,
+	"fedfence.v1.Restore.seen_versions":          ArchiveClusterVersion,
+	"fedfence.v1.Restore.replaced_cluster_count": ArchiveClusterVersion,
+	"fedfence.v1.Rollback.follows_restore":       ArchiveClusterVersion,
+
+	"fedfence.v1.SignedPayload.earlier_format_signature": ArchiveClusterVersion,
+
+	"fedfence.v1.Command.store_device_reports": ArchiveClusterVersion,
+
+	"fedfence.v1.Command.device_link":    ArchiveClusterVersion,
+	"fedfence.v1.Command.device_removal": ArchiveClusterVersion,
+	"fedfence.v1.Command.validity":       ArchiveClusterVersion,
+
 	"fedfence.v1.Command.registrar_revocation_count": QuotaClusterVersion,
 	"fedfence.v1.Command.reject_grant":               QuotaClusterVersion,
 	"fedfence.v1.CreateStudy.initial_query":          QuotaClusterVersion,
 	"fedfence.v1.FedAdam.decay_versions":             QuotaClusterVersion,
 	"fedfence.v1.RoundConfig.reserves_query_cost":    QuotaClusterVersion,
 
+	"fedfence.v1.OpenRound.plan":         ArchiveClusterVersion,
+	"fedfence.v1.Publish.arrivals":       ArchiveClusterVersion,
+	"fedfence.v1.Publish.turn_update":    ArchiveClusterVersion,
+	"fedfence.v1.AbortRound.turn_update": ArchiveClusterVersion,
+	"fedfence.v1.AbortRound.arrivals":    ArchiveClusterVersion,
+
+	"fedfence.v1.ClippedShare.useful_share": ArchiveClusterVersion,
+	"fedfence.v1.FedAdam.damps_reversals":   ArchiveClusterVersion,
+
 	"fedfence.v1.Command.review":                   signedTermsVersion,
 	"fedfence.v1.Command.register_credential":      signedTermsVersion,
 	"fedfence.v1.Command.mark_benchmark_cluster":   signedTermsVersion,
 	"fedfence.v1.Command.rotate_secret":            signedTermsVersion,
+	"fedfence.v1.Command.log_archive_event":        ArchiveClusterVersion,
 	"fedfence.v1.Command.accept_history_loss":      QuotaClusterVersion,
 	"fedfence.v1.Command.add_archive_key":          QuotaClusterVersion,
 	"fedfence.v1.RegistrarRevoke.closes_account":   signedTermsVersion,
@@ -103,13 +135,16 @@ func findRequiredVersion(message *fedfencev1.Command) (uint32, error) {
 
 // findValueVersion returns the first cluster version that permits the command's values in its fields.
 func findValueVersion(message *fedfencev1.Command) uint32 {
+	if SubmitsTypedColumns(message) {
+		return ArchiveClusterVersion
+	}
 	if message.GetExcludeMandates() != nil && isFromReviewer(message) {
 		return QuotaClusterVersion
 	}
-	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 || protocol.IsTermsGrant(message.GetGrant().GetPayload()) {
+	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 {
 		return signedTermsVersion
 	}
-	return initialClusterVersion
+	return protocol.GetRequiredClusterVersion(GetSignedWrite(message).GetPayload())
 }
 
 func findFieldVersion(message proto.Message) (version uint32, err error) {

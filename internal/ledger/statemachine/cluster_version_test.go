@@ -102,6 +102,8 @@ func TestNewerStoredFormatIsUnsupportedAndNotCorrupt(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *machine){
 		"state": func(t *testing.T, m *machine) {
 			row := appendProgress(nil, State{ClusterVersion: MaxClusterVersion + 1})
+			_, err := m.ledger.FlushEntries(t.Context()) // A queued batch would replace the row.
+			require.NoError(t, err)
 			require.NoError(t, m.ledger.current.Load().db.Set(schema.ProgressTable.NewKey(), row, pebble.NoSync))
 		},
 		"database": func(t *testing.T, m *machine) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -22,14 +21,12 @@ const (
 	maxAbortReasonBytes = 1024
 	maxCommandBytes     = 16 << 10
 	maxTermsBytes       = protocol.MaxTermsSize + protocol.MaxDescriptionSize + maxCommandBytes
-	maxPublishBytes     = 4 << 20
+	maxPublishBytes     = 5 << 20
 	maxParameterCount   = 1 << 24
 	maxUpdateWeight     = math.MaxUint16
 
 	defaultMaxWeight = 1
 )
-
-var studyNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,63}$`)
 
 // command is a Command that passed stateless validation, with its parsed parts.
 type command struct {
@@ -39,6 +36,15 @@ type command struct {
 	// identityKey is the key of a row that exists once the command is accepted,
 	// and whose value begins with the position of its record.
 	identityKey schema.Key
+	// clusters is the result of Options.listClusters.
+	clusters []protocol.ClusterID
+	// payload is set for a signed write.
+	payload protocol.Payload
+	// validity is that of payload or of Command.
+	validity protocol.Validity
+	// studyName is that of a revocation of format 2, and deviceKey that of a device link or removal.
+	studyName string
+	deviceKey protocol.PublicKey
 
 	// patient is set for the commands that concern one patient.
 	patient protocol.PatientID
@@ -57,13 +63,35 @@ type command struct {
 }
 
 // ValidateCommand returns the rejection that ApplyEntry gives the command in every
-// state, or nil. It does not verify signatures.
+// state, or nil. It does not verify signatures. For a payload that names the exchange, cluster is the exchange ID.
 func ValidateCommand(cluster protocol.ClusterID, message *fedfencev1.Command) *fedfencev1.Rejection {
-	_, rejection := parseCommand(cluster, message)
+	_, rejection := parseCommand([]protocol.ClusterID{cluster}, message)
 	return rejection
 }
 
-// GetPatient returns the patient of an enrollment, grant, revocation, key authorization or key rotation.
+// GetSignedWrite returns nil unless message is a patient's or a device's signed write.
+func GetSignedWrite(message *fedfencev1.Command) *fedfencev1.SignedPayload {
+	return cmp.Or(message.GetGrant(), message.GetRevocation(), message.GetKeyAuthorization(), message.GetDeviceLink(), message.GetDeviceRemoval())
+}
+
+// NewWriteCommand returns the command for signed, whose parsed form is payload. It returns nil for an audit request.
+func NewWriteCommand(payload protocol.Payload, signed *fedfencev1.SignedPayload) *fedfencev1.Command {
+	switch payload.(type) {
+	case *protocol.Grant:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}
+	case *protocol.Revocation, *protocol.NamedRevocation:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}
+	case *protocol.KeyAuthorization:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_KeyAuthorization{KeyAuthorization: signed}}
+	case *protocol.DeviceLink:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_DeviceLink{DeviceLink: signed}}
+	case *protocol.DeviceRemoval:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_DeviceRemoval{DeviceRemoval: signed}}
+	}
+	return nil
+}
+
+// GetPatient returns the patient of an enrollment, a signed write or a registrar's command.
 func GetPatient(message *fedfencev1.Command) (protocol.PatientID, bool) {
 	var patientID []byte
 	switch kind := message.GetKind().(type) {
@@ -73,31 +101,23 @@ func GetPatient(message *fedfencev1.Command) (protocol.PatientID, bool) {
 		patientID = kind.RegistrarRevoke.GetPatientId()
 	case *fedfencev1.Command_RotateKey:
 		patientID = kind.RotateKey.GetPatientId()
-	case *fedfencev1.Command_Grant:
-		return getSigner(kind.Grant)
-	case *fedfencev1.Command_Revocation:
-		return getSigner(kind.Revocation)
-	case *fedfencev1.Command_KeyAuthorization:
-		return getSigner(kind.KeyAuthorization)
+	}
+	if signed := GetSignedWrite(message); signed != nil {
+		if payload, err := protocol.ParsePayload(signed.Payload); err == nil {
+			return payload.GetHeader().Patient, true
+		}
 	}
 	patient, err := protocol.IDFromBytes(patientID)
 	return patient, err == nil
 }
 
-func getSigner(signed *fedfencev1.SignedPayload) (protocol.PatientID, bool) {
-	payload, err := protocol.ParsePayload(signed.GetPayload())
-	if err != nil {
-		return protocol.PatientID{}, false
-	}
-	return payload.GetHeader().Patient, true
+func parseCommand(clusters []protocol.ClusterID, message *fedfencev1.Command) (*command, *fedfencev1.Rejection) {
+	return (&command{Command: message, recorded: message}).parseMessage(clusters)
 }
 
-func parseCommand(cluster protocol.ClusterID, message *fedfencev1.Command) (*command, *fedfencev1.Rejection) {
-	return (&command{Command: message, recorded: message}).parseMessage(cluster)
-}
-
-func (c *command) parseMessage(cluster protocol.ClusterID) (*command, *fedfencev1.Rejection) {
-	if err := c.parseFields(cluster); err != nil {
+func (c *command) parseMessage(clusters []protocol.ClusterID) (*command, *fedfencev1.Rejection) {
+	c.clusters = clusters
+	if err := c.parseFields(clusters[len(clusters)-1]); err != nil {
 		return nil, newRejection(reasonInvalidArgument, "%v", err)
 	}
 	return c, nil
@@ -106,7 +126,7 @@ func (c *command) parseMessage(cluster protocol.ClusterID) (*command, *fedfencev
 func (c *command) parseFields(cluster protocol.ClusterID) error {
 	sizeLimit := maxCommandBytes
 	switch {
-	case c.GetPublish() != nil:
+	case c.GetPublish() != nil || c.GetAbortRound().GetTurnUpdate() != nil || c.GetRestore() != nil:
 		sizeLimit = maxPublishBytes
 	case c.GetRotateSecret() != nil:
 		sizeLimit = maxRotationBytes
@@ -121,19 +141,19 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 			return err
 		}
 	}
+	if signed := GetSignedWrite(c.Command); signed != nil {
+		return c.parseWrite(cluster, signed)
+	}
+	c.validity = protocol.Validity{ClusterVersion: c.GetValidity().GetClusterVersion(), ExpiryMs: c.GetValidity().GetExpiryMs()}
 	switch kind := c.GetKind().(type) {
 	case nil:
 		return errors.New("command has no kind")
-	case *fedfencev1.Command_Grant:
-		return c.parseWrite(cluster, kind.Grant)
-	case *fedfencev1.Command_Revocation:
-		return c.parseWrite(cluster, kind.Revocation)
-	case *fedfencev1.Command_KeyAuthorization:
-		return c.parseWrite(cluster, kind.KeyAuthorization)
 	case *fedfencev1.Command_Enroll:
 		return c.parseEnroll(kind.Enroll)
 	case *fedfencev1.Command_RejectGrant:
 		return validateRejectedHash(kind.RejectGrant)
+	case *fedfencev1.Command_StoreDeviceReports:
+		return c.parsePatient(kind.StoreDeviceReports.GetPatientId())
 	}
 	if len(c.RequestId) != len(protocol.ID{}) {
 		return fmt.Errorf("request_id has %d bytes, expected %d", len(c.RequestId), len(protocol.ID{}))
@@ -157,6 +177,9 @@ func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.Sign
 		return err
 	}
 	header := payload.GetHeader()
+	if protocol.NamesExchange(payload) {
+		cluster = c.clusters[0]
+	}
 	if header.Cluster != cluster {
 		return fmt.Errorf("payload names cluster %v, expected %v", header.Cluster, cluster)
 	}
@@ -166,6 +189,14 @@ func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.Sign
 		c.consentStudy, c.revokedGrantPosition = revocation.Study, revocation.GrantPosition
 	} else if authorization, ok := payload.(*protocol.KeyAuthorization); ok && c.GetKeyAuthorization() != nil {
 		c.authorizedKey = authorization.Key
+	} else if named, ok := payload.(*protocol.NamedRevocation); ok && c.GetRevocation() != nil {
+		if c.studyName = named.StudyName; c.studyName != "" {
+			c.consentStudy = unresolvedStudy
+		}
+	} else if link, ok := payload.(*protocol.DeviceLink); ok && c.GetDeviceLink() != nil {
+		c.deviceKey = link.Key
+	} else if removal, ok := payload.(*protocol.DeviceRemoval); ok && c.GetDeviceRemoval() != nil {
+		c.deviceKey = removal.Key
 	} else {
 		return errors.New("domain tag of the payload does not match the kind of the command")
 	}
@@ -174,7 +205,8 @@ func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.Sign
 	}
 	writeID := protocol.ComputeWriteID(signed.GetPayload())
 	c.identityKey = schema.WriteTable.NewKey().AddBytes(writeID[:])
-	c.patient, c.keyGeneration, c.endsMandates = header.Patient, header.KeyGeneration, c.authorizedKey == nil
+	c.patient, c.keyGeneration, c.endsMandates = header.Patient, header.KeyGeneration, c.grant != nil || c.GetRevocation() != nil
+	c.payload, c.validity = payload, protocol.GetValidity(payload)
 	return nil
 }
 
@@ -229,6 +261,8 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		return validateRevokeCredential(kind.RevokeCredential)
 	case *fedfencev1.Command_AcceptHistoryLoss:
 		return validateHistoryLoss(kind.AcceptHistoryLoss)
+	case *fedfencev1.Command_LogArchiveEvent:
+		return validateLogArchiveEvent(kind.LogArchiveEvent)
 	case *fedfencev1.Command_AddArchiveKey:
 		return validateArchiveKey(kind.AddArchiveKey)
 	case *fedfencev1.Command_RotateSecret:
@@ -249,9 +283,9 @@ func validateModelHash(hash []byte) error {
 }
 
 func (c *command) parseCreateStudy(create *fedfencev1.CreateStudy) (err error) {
-	switch {
-	case !studyNamePattern.MatchString(create.GetName()):
-		return fmt.Errorf("name %.80q must begin with a lower-case letter and have 1 to 64 lower-case letters, digits, '-' or '_'", create.GetName())
+	switch err := protocol.ValidateStudyName(create.GetName()); {
+	case err != nil:
+		return err
 	case create.GetTerms().GetVersion() > 1:
 		return fmt.Errorf("terms.version is %d, expected 0 or 1 in a new study", create.Terms.Version)
 	case create.ParameterCount == 0 || create.ParameterCount > maxParameterCount:

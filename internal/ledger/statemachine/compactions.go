@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 )
 
 // compactionScheduler is a pebble.CompactionScheduler that defers compactions during a storm of writes. They then take
-// no core at its peak, and rewrite the older rows once for many flushes. See journal/storm-storage.md.
+// no core at its peak, and rewrite the older rows once for many flushes. See journal/decisions/storm-storage.md.
 type compactionScheduler struct {
 	db pebble.DBForCompaction
 	// wakeups fires when a waiting compaction may be able to start.
@@ -112,6 +114,6 @@ func (s *compactionScheduler) Done() {
 }
 
 func (s *compactionScheduler) UpdateGetAllowedWithoutPermission()              { s.wakeups.Reset(0) }
-func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) Started()                                          { governor.RequestCores() }
 func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -44,7 +44,7 @@ func TestConsentHistoryHasEveryWindowAndNeedsNoManifest(t *testing.T) {
 func TestConsentHistoryNeedsNoSegmentWhoseRepairHasFailed(t *testing.T) {
 	m := newSpannedLedger(t)
 	m.migrateSpans(t)
-	require.NoError(t, m.ledger.AppendRestore(protocol.NewID(), 1))
+	require.NoError(t, m.ledger.AppendRestore(protocol.NewID(), new(fedfencev1.Restore)))
 	readHistories := func() (histories []*fedfencev1.GetAuditResponse) {
 		for patient := range byte(testPatientCount) {
 			history, err := m.ledger.GetConsentHistory(t.Context(), protocol.PatientID{patient}, 0, nil)

@@ -200,17 +200,19 @@ func (l *Ledger) CountRevocations(holder string) int {
 	return l.getHead().credentials.countRevocations(holder)
 }
 
-// CountAuditorRevocations is the sum of CountRevocations over all auditors.
+// CountAuditorRevocations is the sum of CountRevocations over all auditors and witnesses, who read the archive keys in the records.
 func (l *Ledger) CountAuditorRevocations() (count uint32) {
-	const holderPrefix = "auditor/"
+	readsRecords := func(holder string) bool {
+		return strings.HasPrefix(holder, "auditor/") || strings.HasPrefix(holder, "witness/")
+	}
 	r := l.getHead().credentials
 	for holder, nameCount := range r.nameRevocationCounts {
-		if strings.HasPrefix(holder, holderPrefix) {
+		if readsRecords(holder) {
 			count += nameCount
 		}
 	}
 	for _, holder := range r.revoked {
-		if strings.HasPrefix(holder, holderPrefix) {
+		if readsRecords(holder) {
 			count++
 		}
 	}

@@ -20,7 +20,7 @@ func TestRestoreForgetsTheCertificatesOfTheOldAuthority(t *testing.T) {
 	revocation.command.GetRevokeCredential().Holder = "operator/operator"
 	s.requireAccepted(revocation)
 	s.requireAccepted(s.newRegistration(newOwnerCredential(1, 1<<40)))
-	require.NoError(t, s.ledger.AppendRestore(protocol.ClusterID{1}, 0))
+	require.NoError(t, s.ledger.AppendRestore(protocol.ClusterID{1}, new(fedfencev1.Restore)))
 	require.NoError(t, s.ledger.Close())
 	s.openLedger(t)
 	require.False(t, s.ledger.IsCredentialRevoked(&fedfencev1.Credential{SerialNumber: []byte{9}, Holder: "operator/operator"}))
@@ -28,7 +28,7 @@ func TestRestoreForgetsTheCertificatesOfTheOldAuthority(t *testing.T) {
 
 	s.applyUnmodeled(s.newRegistration(newOwnerCredential(2, 1<<40)), s.newOwnerRevocation(2))
 	require.True(t, isOwnerRevoked())
-	require.NoError(t, s.ledger.AppendRestore(protocol.ClusterID{2}, 0))
+	require.NoError(t, s.ledger.AppendRestore(protocol.ClusterID{2}, new(fedfencev1.Restore)))
 	require.True(t, isOwnerRevoked(), "a restore must not resume the studies of a revoked owner")
 }
 
@@ -41,7 +41,7 @@ func TestOwnersExpiryOutlastsRestoresUntilANewCertificateIsRegistered(t *testing
 	}
 	s.requireAccepted(s.newRegistration(newOwnerCredential(1, 1<<40)))
 	for _, cluster := range []protocol.ClusterID{{1}, {2}} {
-		require.NoError(t, s.ledger.AppendRestore(cluster, 0))
+		require.NoError(t, s.ledger.AppendRestore(cluster, new(fedfencev1.Restore)))
 		require.NoError(t, s.ledger.Close())
 		s.openLedger(t)
 		requireExpiry(1 << 40)

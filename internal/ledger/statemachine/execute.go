@@ -27,6 +27,14 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		record.KeyGeneration = t.addPatientKey(c, kind.RotateKey.PublicKey)
 	case *fedfencev1.Command_KeyAuthorization:
 		t.authorizeKey(c)
+	case *fedfencev1.Command_Revocation:
+		if c.studyName != "" {
+			record.RevokedStudyId = c.consentStudy
+		}
+	case *fedfencev1.Command_DeviceLink:
+		t.recordError(t.linkDevice(c))
+	case *fedfencev1.Command_DeviceRemoval:
+		t.recordError(t.removeDevice(c, record))
 	case *fedfencev1.Command_CreateStudy:
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
@@ -46,26 +54,37 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_AcquireEpoch:
 		t.updateStudy(kind.AcquireEpoch.StudyId, func(study *fedfencev1.Study) { study.Epoch, study.Coordinator = study.Epoch+1, c.Actor })
 	case *fedfencev1.Command_OpenRound:
-		t.updateStudy(kind.OpenRound.StudyId, func(study *fedfencev1.Study) { t.openRound(study, record) })
+		t.updateStudy(kind.OpenRound.StudyId, func(study *fedfencev1.Study) {
+			t.openRound(study, record)
+			study.LastRound.Plan = kind.OpenRound.Plan
+		})
 	case *fedfencev1.Command_Publish:
 		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
 			t.publishVersion(study, kind.Publish, c.manifest)
 			t.recordClipping(study, kind.Publish)
 			t.endRound(study, roundPublished, kind.Publish.Counts)
+			study.LastRound.Arrivals = kind.Publish.Arrivals
 		})
+		t.storeTurnUpdate(kind.Publish.StudyId, kind.Publish.TurnUpdate)
 		t.retireExhausted(kind.Publish.StudyId, c.manifest, record)
 	case *fedfencev1.Command_AbortRound:
-		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) { t.abortRound(study, kind.AbortRound.Reason, kind.AbortRound.Counts) })
+		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) {
+			t.abortRound(study, kind.AbortRound.Reason, kind.AbortRound.Counts)
+			study.LastRound.Arrivals = kind.AbortRound.Arrivals
+		})
+		t.storeTurnUpdate(kind.AbortRound.StudyId, kind.AbortRound.TurnUpdate)
 	case *fedfencev1.Command_Restore:
-		t.suspendMandates()
-		t.resetNodeTrust()
-		t.resetCredentials()
+		t.executeRestore(kind.Restore)
+	case *fedfencev1.Command_ReconcileAccounts:
+		t.reconcileAccounts(c.Actor)
 	case *fedfencev1.Command_RegistrarRevoke:
 		if kind.RegistrarRevoke.ClosesAccount {
 			t.closeAccount(c.patient)
 		}
 	case *fedfencev1.Command_AcceptHistoryLoss:
 		t.acceptHistoryLoss(kind.AcceptHistoryLoss)
+	case *fedfencev1.Command_LogArchiveEvent:
+		t.applyLogArchiveEvent(kind.LogArchiveEvent)
 	case *fedfencev1.Command_AddArchiveKey:
 		t.addArchiveKey(kind.AddArchiveKey)
 	case *fedfencev1.Command_RotateSecret:
@@ -110,7 +129,7 @@ func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 			t.retireExhausted(grant.Study, roaring.BitmapOf(event.Index), record)
 		}
 	}
-	t.store.patients.getPatient(c.patient).addEvent(t.Position, event, newIdentityFilter(c.identityKey))
+	t.store.patients.getPatient(c.patient).addEvent(t.Position, event, c.getIdentityFilter())
 	t.setRow(schema.GetHistoryKey(c.patient, t.Position), event.AppendValue(t.buffer[:0]))
 }
 

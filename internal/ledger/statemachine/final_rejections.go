@@ -14,6 +14,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// The rejections of writes and commands without an expiry are stored permanently, by the rules of cluster version 3.
+
 // From cluster version 3, these bound the stored rejections of one key generation of a patient, and of one certificate.
 const (
 	maxRejectedGrantCount = 1_000
@@ -32,7 +34,7 @@ const (
 // not final: the server reports an unknown outcome, and the grant may apply once the cause ends.
 func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Rejection) (*fedfencev1.Rejection, error) {
 	reason := rejection.GetReason()
-	canCauseEnd := reason == reasonStudyNotActive || reason == reasonTermsChanged || reason == reasonNotFound ||
+	canCauseEnd := reason == reasonStudyNotActive || reason == reasonTermsChanged || reason == reasonNotFound || reason == reasonAwaitsReconciliation ||
 		// A later write of the patient can get a previous position that no record has yet.
 		reason == reasonGrantConflict && c.grant.PreviousPosition > t.Position && t.ClusterVersion >= QuotaClusterVersion
 	if t.ClusterVersion < signedTermsVersion || !canCauseEnd && (rejection != nil || !t.store.hasRejectedGrant[c.patient]) {
@@ -73,18 +75,21 @@ func getRejectedGrantCountKey(patient protocol.PatientID) schema.Key {
 	return schema.GrantCountTable.NewKey().AddBytes(patient[:])
 }
 
-// IsWriteRejected reports whether a patient's write fails CheckCommand, or is a grant with a final rejection.
+// IsWriteRejected reports whether a patient's write fails CheckCommand, or has a stored rejection.
 func (l *Ledger) IsWriteRejected(message *fedfencev1.Command) (bool, error) {
 	if rejection := l.CheckCommand(message); rejection != nil {
 		return true, nil
 	}
-	if hasFailed, err := l.HasFailedAuthentication(getSignedWrite(message)); hasFailed || err != nil || message.GetGrant() == nil {
-		return hasFailed, err
-	}
-	c, _ := parseCommand(l.options.Cluster, message) // It has passed CheckCommand.
+	c, _ := parseCommand(l.options.listClusters(), message) // It has passed CheckCommand.
 	return readStore(l, func(s *store) (bool, error) {
+		t, k := &transaction{rules: rules{store: s}}, c.getRejectionKey()
+		if sender, _ := c.getSender(); c.hasExpiry() {
+			k = c.getExpiringRejectionKey(sender)
+		} else if hasFailed, err := t.hasFailedAuthentication(GetSignedWrite(message)); hasFailed || err != nil || c.grant == nil {
+			return hasFailed, err
+		}
 		var storedReason uint8
-		err := (&transaction{rules: rules{store: s}}).readRejectionRow(c.getRejectionKey(), &storedReason)
+		err := t.readRejectionRow(k, &storedReason)
 		return storedReason != 0, err
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
@@ -185,6 +186,7 @@ func (g *generatedStudy) measureTableSize() float64 {
 }
 
 func TestArchivedTilesLeaveTheDatabaseFiles(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	group := workload.StudyGroup{Name: "study", EnrolledCount: 20_000, CohortSize: 10_000, ParameterCount: 1, RoundSeconds: 1}
 	g := newGeneratedStudy(t, loadCommons(t), group, lastingPrivacy)
 	for range group.EnrolledCount {

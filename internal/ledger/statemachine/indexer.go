@@ -107,5 +107,5 @@ func (s *store) indexBlock(studyID, block uint32) error {
 			return err
 		}
 	}
-	return auditindex.AddBlock(s.db.DB, studyID, block, &versions)
+	return auditindex.AddBlock(s.db.DB.DB, studyID, block, &versions)
 }

@@ -9,6 +9,7 @@
 //   - An entry is one atomic Pebble batch that includes its Raft index. Pebble's
 //     write-ahead log is off, so a crash returns the ledger to an earlier entry
 //     boundary, at or after the last FlushEntries, and the caller applies the rest again.
+//   - ApplyEntry only queues that batch. Package writequeue inserts it on another goroutine, and before any read.
 //   - A command is first checked, which changes nothing, and then executed,
 //     which cannot be rejected.
 //   - A snapshot has the head, the rows and the in-memory tables of one entry. Package reader
@@ -29,7 +30,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -49,9 +49,6 @@ var (
 	ErrClosed  = errors.New("ledger is closed")
 )
 
-// closeFlushTimeout bounds the flush in Close, which a full disk would block forever.
-const closeFlushTimeout = 5 * time.Second
-
 // Options configure Open.
 type Options struct {
 	// FS defaults to vfs.Default.
@@ -60,6 +57,8 @@ type Options struct {
 	Directory string
 	// Cluster is the ID that signed payloads must name.
 	Cluster protocol.ClusterID
+	// PreviousClusters are those that Cluster replaces, oldest first. The first is the exchange ID.
+	PreviousClusters []protocol.ClusterID
 	// CheckDiskSpace, unless nil, can refuse the write of a segment.
 	CheckDiskSpace func(sizeBytes uint64) error
 	// Logger defaults to slog.Default().
@@ -86,11 +85,15 @@ type State struct {
 	ArchiveKeys []*fedfencev1.ArchiveKey
 	// AcceptedLosses has each item that a HistoryLoss names, until its repair. It must not be modified.
 	AcceptedLosses map[HistoryItem]bool
+	// UnreconciledRegistrars are the sorted names of those for whom grants wait after a restore. They must not be modified.
+	UnreconciledRegistrars []string
+	// LogArchive is nil before the cluster's first LogArchiveEvent. It must not be modified.
+	LogArchive *fedfencev1.LogArchiveState
 }
 
 // GetClusterInfo describes the ledger at nowMs or at ledger time, whichever is later.
 func (s State) GetClusterInfo(nowMs int64) *fedfencev1.ClusterInfo {
-	return &fedfencev1.ClusterInfo{TimeMs: max(nowMs, s.TimeMs), ClusterVersion: s.ClusterVersion, Benchmark: s.IsBenchmark}
+	return &fedfencev1.ClusterInfo{TimeMs: max(nowMs, s.TimeMs), ClusterVersion: s.ClusterVersion, Benchmark: s.IsBenchmark, AwaitsReconciliation: len(s.UnreconciledRegistrars) > 0}
 }
 
 // head is the immutable summary of the ledger after an entry.
@@ -170,9 +173,7 @@ func (l *Ledger) Close() error {
 	s := l.current.Load()
 	var flushErr error
 	if s.getFailure() == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
-		defer cancel()
-		flushErr = s.flushBatches(ctx)
+		flushErr = s.flushBeforeClose()
 	}
 	l.swapMutex.Lock()
 	s.stop(ErrClosed)

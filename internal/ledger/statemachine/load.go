@@ -3,11 +3,11 @@ package statemachine
 import (
 	"encoding/binary"
 	"errors"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -51,6 +51,12 @@ func (s *store) loadTables() error {
 	if h.AcceptedLosses, err = loadAcceptedLosses(s.db); err != nil {
 		return err
 	}
+	if h.LogArchive, err = loadLogArchive(s.db); err != nil {
+		return err
+	}
+	if h.UnreconciledRegistrars, err = loadUnreconciledRegistrars(s.db); err != nil {
+		return err
+	}
 	if h.NodeTrust, err = loadNodeTrust(s.db); err != nil {
 		return err
 	}
@@ -60,7 +66,7 @@ func (s *store) loadTables() error {
 
 	// The loaders write to different fields. The longest ones start first.
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(governor.GetMaxCoreCount())
 	for _, entry := range h.studies {
 		group.Go(func() error { return s.loadMandates(entry.study.Id) })
 	}
@@ -73,6 +79,8 @@ func (s *store) loadTables() error {
 	group.Go(s.loadRestorePosition)
 	group.Go(s.loadRejectedGrants)
 	group.Go(s.loadClosures)
+	group.Go(s.loadRemovedDevices)
+	group.Go(s.loadExpiringRejections)
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -40,16 +40,27 @@ func (l *Ledger) GetStudy(id uint32) (*fedfencev1.Study, error) {
 
 // IsRecorded reports whether a command with the same identity was accepted.
 func (l *Ledger) IsRecorded(message *fedfencev1.Command) (bool, error) {
-	c, rejection := parseCommand(l.options.Cluster, message)
+	c, rejection := parseCommand(l.options.listClusters(), message)
 	if rejection != nil {
 		return false, nil
 	}
 	return readStore(l, func(s *store) (bool, error) {
-		err := schema.ReadRow(s.db, c.identityKey, func([]byte) error { return nil })
-		if errors.Is(err, schema.ErrNotFound) {
-			return false, nil
+		h := s.head.Load()
+		h.resolveStudyName(c)
+		for _, k := range h.listIdentityKeys(c) {
+			if err := schema.ReadRow(s.db, k, func([]byte) error { return nil }); !errors.Is(err, schema.ErrNotFound) {
+				return err == nil, err
+			}
 		}
-		return err == nil, err
+		return false, nil
+	})
+}
+
+// FindWriteRecord returns the record of a signed write, for any cluster ID. It returns nil if there is none.
+func (l *Ledger) FindWriteRecord(message *fedfencev1.Command) (*fedfencev1.Record, error) {
+	writeID := protocol.ComputeWriteID(GetSignedWrite(message).GetPayload())
+	return readStore(l, func(s *store) (*fedfencev1.Record, error) {
+		return readRecordByIdentity(s.db.DB, schema.WriteTable.NewKey().AddBytes(writeID[:]), message)
 	})
 }
 

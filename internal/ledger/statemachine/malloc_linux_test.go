@@ -5,21 +5,32 @@ package statemachine
 import (
 	"context"
 	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 )
 
-// This is an expected failure: it passes while journal/bugs/replica-memory-grows-with-cgo.md is open.
-func TestKnownBugFreedCacheBlocksStayResident(t *testing.T) {
-	if os.Getenv("CASE_DIRECTORY") == "" {
-		t.Skip("it measures the memory of the whole process, so only test/knownbugs/run starts it")
+// The test measures the memory of the whole process, so it runs in one of its own.
+func TestFreedCacheBlocksDoNotStayResident(t *testing.T) {
+	const childVariable = "FEDFENCE_TEST_MEMORY"
+	if os.Getenv(childVariable) == "" {
+		testprogram.SkipIfShort(t)
+		t.Parallel()
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		t.Logf("%s", output)
+		require.NoError(t, err)
+		return
 	}
 	const scanCount = 12
 	group := workload.StudyGroup{Name: "study", EnrolledCount: 20_000, CohortSize: 100, ParameterCount: 1, RoundSeconds: 1}
@@ -49,27 +60,27 @@ func TestKnownBugFreedCacheBlocksStayResident(t *testing.T) {
 			<-results
 		}
 	}
-	var scanDatabase func()
-	var residentBytes [scanCount]int64
-	var maxCacheBytes int64
-	for index := range scanCount {
-		if index == 0 || os.Getenv("CASE_CONTROL") != "1" {
-			scanDatabase = startScanThread(t.Context())
-		}
-		// The compaction replaces the table files, which frees their cache blocks.
-		for range 100 {
-			g.addPatient()
-		}
-		require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-		scanDatabase()
+	readResidentBytes := func() int64 {
 		debug.FreeOSMemory()
 		process, err := procfs.Self()
 		require.NoError(t, err)
 		status, err := process.NewStatus()
 		require.NoError(t, err)
-		residentBytes[index], maxCacheBytes = int64(status.RssAnon), max(maxCacheBytes, db.Metrics().BlockCache.Size)
+		return int64(status.RssAnon)
 	}
-	growthBytes := residentBytes[scanCount-1] - residentBytes[0]
-	t.Logf("anonymous memory grew by %d KiB with a block cache of at most %d KiB", growthBytes>>10, maxCacheBytes>>10)
-	require.Greater(t, growthBytes, 3*maxCacheBytes, "the memory is now bounded")
+	var firstBytes, maxCacheBytes int64
+	for index := range scanCount {
+		// The compaction replaces the table files, which frees their cache blocks.
+		for range 100 {
+			g.addPatient()
+		}
+		require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		startScanThread(t.Context())()
+		if maxCacheBytes = max(maxCacheBytes, db.Metrics().BlockCache.Size); index == 0 {
+			firstBytes = readResidentBytes()
+		}
+	}
+	// Trims are rate-limited, and one follows the last deletion of a table.
+	require.Eventually(t, func() bool { return readResidentBytes()-firstBytes < 3*maxCacheBytes }, time.Minute, 100*time.Millisecond)
+	t.Logf("anonymous memory grew by %d KiB with a block cache of at most %d KiB", (readResidentBytes()-firstBytes)>>10, maxCacheBytes>>10)
 }

@@ -31,23 +31,25 @@ type mandateTable struct {
 	spent []uint64
 	// maxSpent is the largest element of spent.
 	maxSpent uint64
+	// lostCharge is Study.lost_charge, which spent and maxSpent omit.
+	lostCharge uint64
 	// exclusions has the excluded patients, by first index.
 	exclusions map[uint32]*fedfencev1.Exclusion
 	deferred   deferredRetirements
 }
 
-// getSpent returns the sum of the charges of the mandate's patient, or 0 for an unknown mandate.
+// getSpent returns the sum of the charges of the mandate's patient, including lostCharge.
 func (m *mandateTable) getSpent(index uint32) uint64 {
 	if int(index) < len(m.firstIndexes) && int(m.firstIndexes[index]) < len(m.spent) {
-		return m.spent[m.firstIndexes[index]]
+		return m.lostCharge + m.spent[m.firstIndexes[index]]
 	}
-	return 0
+	return m.lostCharge
 }
 
 // findExhausted returns the mandates to which privacy allows no further contribution.
 func (m *mandateTable) findExhausted(mandates *roaring.Bitmap, privacy protocol.Privacy) *roaring.Bitmap {
 	exhausted := roaring.New()
-	if !privacy.AllowsContribution(m.maxSpent) {
+	if !privacy.AllowsContribution(m.lostCharge + m.maxSpent) {
 		mandates.Iterate(func(index uint32) bool {
 			if !privacy.AllowsContribution(m.getSpent(index)) {
 				exhausted.Add(index)
@@ -71,10 +73,13 @@ func (m *mandateTable) extendSpent() {
 func (t *transaction) chargeManifest(version *fedfencev1.Version, manifest *roaring.Bitmap) {
 	m := t.getMandates(version.StudyId)
 	m.extendSpent()
-	manifest.Iterate(func(index uint32) bool {
-		m.addSpent(m.firstIndexes[index], version.Charge)
-		return true
-	})
+	// Revocations wait meanwhile. Without a call for each index, the cache misses of many overlap.
+	for iterator, indexes := manifest.ManyIterator(), make([]uint32, spentChunkLength); len(indexes) == spentChunkLength; {
+		indexes = indexes[:iterator.NextMany(indexes)]
+		for _, index := range indexes {
+			m.addSpent(m.firstIndexes[index], version.Charge)
+		}
+	}
 	t.storeSpent(version.StudyId, version.Number)
 }
 
@@ -92,7 +97,7 @@ func (t *transaction) storeSpent(studyID uint32, versionNumber uint64) {
 
 // loadSpent requires firstIndexes.
 func (m *mandateTable) loadSpent(reader pebble.Reader, study *fedfencev1.Study) error {
-	if !consent.GetPrivacy(study.Terms).IsPrivate() {
+	if m.lostCharge = study.LostCharge; !consent.GetPrivacy(study.Terms).IsPrivate() {
 		return nil
 	}
 	m.extendSpent()

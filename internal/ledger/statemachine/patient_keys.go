@@ -17,7 +17,7 @@ func getShardIndex(patient protocol.PatientID) byte { return patient[0] }
 // keyTable holds each patient's record and current public key, so that verifying a
 // signature reads no row. It has its own lock, because ApplyEntry must not wait for
 // the many goroutines that verify. A writer holds both mutex and store.tableMutex,
-// and a reader holds either. See journal/replica-memory.md.
+// and a reader holds either. See journal/decisions/replica-memory.md.
 type keyTable struct {
 	mutex  sync.RWMutex
 	shards [shardCount]keyShard

@@ -19,7 +19,7 @@ func TestFurtherRevocationRarelyNeedsALookup(t *testing.T) {
 		position := g.ledger.GetState().Position
 		g.applyCommands(first)
 		require.Equal(t, position, g.ledger.GetState().Position, "a repetition added a record")
-		second, rejection := parseCommand(g.options.Cluster, g.newRevocation(patient, 1))
+		second, rejection := parseCommand(g.options.listClusters(), g.newRevocation(patient, 1))
 		require.Nil(t, rejection)
 		if (&transaction{rules: rules{store: g.ledger.current.Load()}}).canBeRepetition(second) {
 			lookupCount++

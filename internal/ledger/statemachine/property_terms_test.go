@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -116,6 +117,7 @@ func (m *machine) checkSignedLimits(t require.TestingT) (exhaustedCount int) {
 
 // The histories have regrants, key rotations, retries, new coordinators, amendments, crashes and snapshots.
 func TestNoHistoryExceedsASignedBudget(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	checkUntilCovered(t, "exhausted a budget", func(t *rapid.T) bool {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
@@ -127,6 +129,7 @@ func TestNoHistoryExceedsASignedBudget(t *testing.T) {
 }
 
 func TestUpgradedLedgerAgreesWithNaiveReplay(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()

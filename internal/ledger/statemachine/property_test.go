@@ -16,6 +16,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
@@ -85,7 +86,7 @@ func (m *machine) openLedger(t require.TestingT) {
 	m.ledger, err = Open(Options{FS: m.fileSystem, Directory: "state", Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	// Small limits make the stream split its messages and send snapshots.
-	m.ledger.Limits = reader.Limits{AuditWindowSize: 1000, MessageBytes: 150, MinSnapshotBacklog: 8, CachedEffectCount: 3}
+	m.ledger.Limits = reader.Limits{AuditWindowSize: 1000, MessageBytes: 150, MinSnapshotBacklog: 8, CachedEffectCount: 3, MandateBlockLength: 2}
 }
 
 func (m *machine) newID() protocol.ID {
@@ -293,22 +294,51 @@ func (m *machine) restoreCheckpoint(t *rapid.T) {
 	m.reapplyEntries(t)
 }
 
-func (m *machine) compareView(t *rapid.T) {
-	_, err := m.ledger.SendChanges(context.Background(), m.view.StartStream(), func(message *fedfencev1.FollowResponse) error {
+// updateView calls afterMessage once v has applied each message. With expandsBlocks, v gets the messages of an earlier release.
+func (m *machine) updateView(t *rapid.T, v *view.View, expandsBlocks bool, afterMessage func(*fedfencev1.FollowResponse)) {
+	send := func(message *fedfencev1.FollowResponse) error {
 		for _, mandate := range message.Granted {
 			patient := m.log[mandate.GrantPosition-1].patient
 			firstIndex := slices.IndexFunc(m.log.listGrants(mandate.StudyId), func(position int) bool { return m.log[position-1].patient == patient })
 			require.EqualValues(t, firstIndex, mandate.Index-mandate.FirstIndexOffset)
 		}
-		return m.view.ApplyMessage(message)
-	})
+		defer afterMessage(message)
+		return v.ApplyMessage(message)
+	}
+	if expandsBlocks {
+		send = reader.ExpandMandateBlocks(send)
+	}
+	_, err := m.ledger.SendChanges(context.Background(), v.StartStream(), send)
 	require.NoError(t, err)
+}
+
+func (m *machine) compareView(t *rapid.T) {
+	m.updateView(t, m.view, rapid.Bool().Draw(t, "expands_blocks"), func(*fedfencev1.FollowResponse) {})
+	m.requireExactView(t, m.view)
+}
+
+// compareConcurrentSnapshots starts a second snapshot within a first one and after further entries, so that it finds outdated blocks in the cache.
+func (m *machine) compareConcurrentSnapshots(t *rapid.T) {
+	first, isInterrupted := view.New(), false
+	m.updateView(t, first, false, func(message *fedfencev1.FollowResponse) {
+		if len(message.MandateBlocks) > 0 && !isInterrupted {
+			second := view.New()
+			m.applyEntry(t)
+			m.updateView(t, second, false, func(*fedfencev1.FollowResponse) {})
+			m.requireExactView(t, second)
+			isInterrupted = true
+		}
+	})
+	m.requireExactView(t, first)
+}
+
+func (m *machine) requireExactView(t *rapid.T, v *view.View) {
 	for _, study := range m.studies {
-		info := m.view.GetStudy(study)
+		info := v.GetStudy(study)
 		require.Equal(t, m.log.getHeadVersion(study), info.GetHeadVersion())
 		for index := 0; m.log.getOpenPosition(study) > 0 && index <= len(m.log.listGrants(study)); index++ {
 			require.Equal(t, m.log.coversOpenRound(study, uint32(index), m.timeMs),
-				m.view.AuthorizesDevice(study, uint32(index), m.key.Fingerprint(), consent.ConvertRoundFromProto(info.GetLastRound()), m.timeMs))
+				v.AuthorizesDevice(study, uint32(index), m.key.Fingerprint(), consent.ConvertRoundFromProto(info.GetLastRound()), m.timeMs))
 		}
 	}
 }
@@ -349,7 +379,7 @@ func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
 		for range 5 {
 			m.applyEntry(t)
 		}
-		rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, flush, m.crashLedger, m.restoreCheckpoint}).Draw(t, "action")(t)
+		rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, m.compareConcurrentSnapshots, flush, m.crashLedger, m.restoreCheckpoint}).Draw(t, "action")(t)
 	}
 	m.compareView(t)
 	m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
@@ -367,6 +397,7 @@ func checkUntilCovered(t *testing.T, coverage string, property func(*rapid.T) (i
 }
 
 func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	checkUntilCovered(t, "published a version", func(t *rapid.T) bool {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()

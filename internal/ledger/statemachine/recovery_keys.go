@@ -47,10 +47,42 @@ func (l *Ledger) GetSigningKey(payload protocol.Payload, signerKey protocol.Publ
 		if isByDevice {
 			return signerKey, findGrantedDevice(s.db, revocation, signerKey)
 		}
-		keys, err := schema.ListAuthorizedKeys(s.db, schema.GetAuthorizedKeyPrefix(header.Patient).AddUint32(header.KeyGeneration))
-		if !slices.ContainsFunc(keys, func(k *fedfencev1.AuthorizedKey) bool { return bytes.Equal(k.PublicKey, signerKey) }) {
-			return nil, cmp.Or(err, schema.ErrNotFound)
-		}
+		_, err := findAuthorization(s, header, signerKey)
 		return signerKey, err
 	})
+}
+
+// CheckKeyPosition returns ErrNotFound unless the record at position registered the key that GetSigningKey returns.
+func (l *Ledger) CheckKeyPosition(header protocol.Header, signerKey protocol.PublicKey, position uint64) error {
+	isRegistered, err := readStore(l, func(s *store) (bool, error) {
+		if len(signerKey) == 0 {
+			keyPosition, err := schema.ReadKeyPosition(s.db, header.Patient, header.KeyGeneration)
+			return keyPosition == position, err
+		}
+		keys, err := schema.ListAuthorizedKeys(s.db, schema.GetAuthorizedKeyPrefix(header.Patient).AddUint32(header.KeyGeneration).AddUint64(position))
+		return len(keys) == 1 && bytes.Equal(keys[0].PublicKey, signerKey), err
+	})
+	if !isRegistered {
+		return cmp.Or(err, schema.ErrNotFound)
+	}
+	return err
+}
+
+// GetKeyPosition returns a position that CheckKeyPosition accepts, or ErrNotFound.
+func (l *Ledger) GetKeyPosition(header protocol.Header, signerKey protocol.PublicKey) (uint64, error) {
+	return readStore(l, func(s *store) (uint64, error) {
+		if len(signerKey) == 0 {
+			return schema.ReadKeyPosition(s.db, header.Patient, header.KeyGeneration)
+		}
+		return findAuthorization(s, header, signerKey)
+	})
+}
+
+func findAuthorization(s *store, header protocol.Header, signerKey protocol.PublicKey) (position uint64, err error) {
+	keys, err := schema.ListAuthorizedKeys(s.db, schema.GetAuthorizedKeyPrefix(header.Patient).AddUint32(header.KeyGeneration))
+	index := slices.IndexFunc(keys, func(k *fedfencev1.AuthorizedKey) bool { return bytes.Equal(k.PublicKey, signerKey) })
+	if index < 0 {
+		return 0, cmp.Or(err, schema.ErrNotFound)
+	}
+	return keys[index].Position, err
 }

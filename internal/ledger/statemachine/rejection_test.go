@@ -116,8 +116,8 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_UNSPECIFIED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED))
-	// The tests of signed terms, credentials, closures and the cluster version have these.
-	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonAccountClosed, reasonClusterVersion} {
+	// The tests of signed terms, credentials, closures, restores and the cluster version have these.
+	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonAccountClosed, reasonAwaitsReconciliation, reasonClusterVersion} {
 		delete(untested, int32(reason))
 	}
 	for _, test := range []struct {
@@ -222,6 +222,7 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 		})
 	}
 	delete(untested, int32(reasonQuotaExceeded)) // See quota_test.go.
+	delete(untested, int32(reasonDeviceRemoved)) // See signed_writes_test.go.
 	require.Empty(t, untested, "rejection reasons without a test case")
 }
 

@@ -15,6 +15,9 @@ func GetAbsentModelHash() []byte { return sha256.New().Sum(nil) }
 
 // checkRollback leaves the model's hash to the proposing replica, which has read the model. An auditor's replay checks it.
 func (r rules) checkRollback(actor string, rollback *fedfencev1.Rollback) *fedfencev1.Rejection {
+	if rollback.FollowsRestore {
+		return r.checkSkippedVersion(rollback)
+	}
 	if rejection := r.checkOwner(actor, rollback.StudyId); rejection != nil {
 		return rejection
 	}
@@ -36,11 +39,13 @@ func (t *transaction) rollBackStudy(study *fedfencev1.Study, rollback *fedfencev
 	}
 	t.addVersion(&fedfencev1.Version{
 		StudyId: study.Id, Number: study.HeadVersion + 1, TermsVersion: study.Terms.Version,
-		ModelHash: rollback.ModelHash, ParentModelHash: study.HeadModelHash, SourceVersion: &rollback.SourceVersion,
+		ModelHash: rollback.ModelHash, ParentModelHash: study.HeadModelHash, SourceVersion: &rollback.SourceVersion, Skipped: isSkippedVersion(rollback),
 	}, 0)
 	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, rollback.ModelHash
-	if study.HeadTrained = t.ClusterVersion >= QuotaClusterVersion && rollback.SourceVersion > 0; study.HeadTrained && study.PendingQuery.GetPersistent() {
-		study.PendingQuery = nil
+	if !rollback.FollowsRestore {
+		if study.HeadTrained = t.ClusterVersion >= QuotaClusterVersion && rollback.SourceVersion > 0; study.HeadTrained && study.PendingQuery.GetPersistent() {
+			study.PendingQuery = nil
+		}
 	}
 	if consent.GetPrivacy(study.Terms).IsPrivate() {
 		t.getMandates(study.Id).extendSpent()

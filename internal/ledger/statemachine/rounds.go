@@ -99,6 +99,13 @@ func (t *transaction) openRound(study *fedfencev1.Study, record *fedfencev1.Reco
 		EstimatesCount: study.LastRound.GetEstimatesCount() || t.ClusterVersion >= QuotaClusterVersion && consent.RevealsEligibility(study.Terms),
 	}
 	t.setRound(study.LastRound)
+	if t.ClusterVersion >= ArchiveClusterVersion && study.LastRound.EstimatesCount && len(study.ThresholdSeed) == 0 {
+		// An aggregator draws the request ID from crypto/rand, and no researcher can read this record.
+		study.ThresholdSeed = record.Command.RequestId
+	}
+	if t.ClusterVersion >= ArchiveClusterVersion && study.Config.ReportsClipping && study.UsefulShare == nil {
+		study.UsefulShare = new(fedfencev1.UsefulShare)
+	}
 }
 
 func (t *transaction) abortRound(study *fedfencev1.Study, reason string, counts *fedfencev1.RoundCounts) {
@@ -161,6 +168,11 @@ func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint6
 // recordClipping follows publishVersion, so that the version keeps the clip norm of its round.
 func (t *transaction) recordClipping(study *fedfencev1.Study, publish *fedfencev1.Publish) {
 	study.LastRound.ClippedShare = publish.ClippedShare
+	if useful := publish.ClippedShare.GetUsefulShare(); useful != nil {
+		if study.UsefulShare = useful; useful.PausesStudy && study.State == studyActive {
+			study.State = studyPaused
+		}
+	}
 	adapted := cmp.Or(publish.NextClipNorm, study.Config.ClipNorm)
 	// Amendments during the round have copied its clip norm, unless one of them set another.
 	if next := study.NextConfig; t.ClusterVersion >= QuotaClusterVersion && consent.KeepsClipNorm(study.Config, next) && next.ClipNorm == study.Config.ClipNorm {

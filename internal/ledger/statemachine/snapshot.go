@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -22,24 +23,28 @@ func (h headSummary) ListStudiesChangedAfter(position uint64) []*fedfencev1.Stud
 
 func (source snapshotSource) ReadSnapshot(patient *protocol.PatientID, read func(*reader.Snapshot) error) error {
 	_, err := readStore(source.ledger, func(s *store) (_ any, err error) {
-		opened := s.openSnapshot(patient)
+		opened, awaitRows := s.openSnapshot(patient)
+		if opened.Reader, err = awaitRows(); err != nil {
+			return nil, err
+		}
 		defer func() { err = errors.Join(err, opened.Close()) }()
 		return nil, read(opened)
 	})
 	return err
 }
 
-func (s *store) openSnapshot(patient *protocol.PatientID) *reader.Snapshot {
-	opened := &reader.Snapshot{ArchivedPosition: s.db.GetArchivedPosition(), Caches: &s.readCaches}
+// openSnapshot leaves the wait for queued rows to the caller, so that it delays no entry.
+func (s *store) openSnapshot(patient *protocol.PatientID) (opened *reader.Snapshot, awaitRows func() (*archive.Reader, error)) {
+	opened = &reader.Snapshot{ArchivedPosition: s.db.GetArchivedPosition(), Caches: &s.readCaches}
 	s.commitMutex.RLock()
 	defer s.commitMutex.RUnlock()
 	h := s.head.Load()
-	opened.Reader, opened.Summary, opened.Position = s.db.NewSnapshot(), headSummary{h}, h.Position
+	opened.Summary, opened.Position = headSummary{h}, h.Position
 	opened.RestorePosition = s.restorePosition
 	if patient != nil {
 		opened.Patient = rules{head: h, store: s}.summarizePatient(*patient)
 	}
-	return opened
+	return opened, s.db.QueueSnapshot()
 }
 
 func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummary {
@@ -51,7 +56,7 @@ func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummar
 		if link.hasGrant {
 			mandates := r.getMandates(link.study)
 			summary.Participations = append(summary.Participations, reader.Participation{
-				Study: r.getStudy(link.study), Index: link.index, Position: link.position, IsActive: link.isActive, Spent: mandates.getSpent(link.index),
+				Study: r.getStudy(link.study), Index: link.index, Position: link.position, IsActive: link.isActive, Spent: mandates.getReportedSpent(link.index, r.getStudy(link.study).Terms),
 				IsRetired: link.isActive && !mandates.active.ContainsMandate(link.index), Exclusion: mandates.getExclusion(link.index),
 				DeferralPosition: mandates.deferred[link.index],
 			})
@@ -69,17 +74,18 @@ func (source snapshotSource) CountGrants() (grantCounts []uint32) {
 	return grantCounts
 }
 
-func (source snapshotSource) SetFirstIndexes(granted []*fedfencev1.ViewMandate) error {
-	if len(granted) == 0 {
-		return nil
-	}
+func (source snapshotSource) ConvertToFirstIndexOffsets(studyID uint32, indexes []uint32) error {
 	r := source.ledger.lockRules()
 	defer r.store.tableMutex.RUnlock()
-	for _, mandate := range granted {
-		if r.getStudy(mandate.StudyId) == nil || int(mandate.Index) >= len(r.getMandates(mandate.StudyId).firstIndexes) {
+	var firstIndexes []uint32
+	if r.getStudy(studyID) != nil {
+		firstIndexes = r.getMandates(studyID).firstIndexes
+	}
+	for i, index := range indexes {
+		if int(index) >= len(firstIndexes) {
 			return reader.ErrReplaced // RestoreCheckpoint moved the ledger to an earlier position.
 		}
-		mandate.FirstIndexOffset = mandate.Index - r.getMandates(mandate.StudyId).firstIndexes[mandate.Index]
+		indexes[i] = index - firstIndexes[index]
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func (r rules) areBudgetsSpent(study *fedfencev1.Study) bool {
 			}
 		}
 	}
-	return !limits.AllowsContribution(mandates.maxSpent)
+	return !limits.AllowsContribution(mandates.lostCharge + mandates.maxSpent)
 }
 
 // resumeTraining follows every grant, also one without budget. Otherwise the study would show whether its patient had contributed.

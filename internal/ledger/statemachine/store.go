@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/malloc"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
@@ -32,7 +33,9 @@ const (
 	// diskFullRetryDelay precedes the one retry of a write that found no space. The replica
 	// releases its ballast meanwhile, and Pebble would otherwise repeat a failed flush without a pause.
 	diskFullRetryDelay = 500 * time.Millisecond
-	filterPolicy       = bloom.FilterPolicy(10)
+	// closeFlushRetryDuration is for how long Close lets Pebble repeat a failing flush, which it would do forever on a full disk.
+	closeFlushRetryDuration = 5 * time.Second
+	filterPolicy            = bloom.FilterPolicy(10)
 )
 
 // store is one Pebble database with the in-memory tables loaded from it.
@@ -53,13 +56,15 @@ type store struct {
 	references sync.WaitGroup
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
+	// backgroundErrors is unbuffered, and gets the failures of flushes and compactions while a receiver waits.
+	backgroundErrors chan error
 	// lastArchivalPass is the last one that wrote no segment.
 	lastArchivalPass atomic.Pointer[archivalPass]
 
 	patientCount atomic.Int64
 	readCaches   reader.Caches
 
-	// tableMutex guards the next five fields, which can be one entry ahead of head.
+	// tableMutex guards the fields before keys, which can be one entry ahead of head.
 	tableMutex sync.RWMutex
 	tableHead  *head
 	patients   patientTable
@@ -70,9 +75,12 @@ type store struct {
 	// hasRejectedGrant holds the patients with a row in RejectedGrantTable.
 	hasRejectedGrant map[protocol.PatientID]bool
 	// unauthenticatedHashes has the hash of each row of storeUnauthenticatedGrant as a string key, so that other writes read no row.
-	unauthenticatedHashes sync.Map
+	unauthenticatedHashes    sync.Map
+	hasUnauthenticatedHashes atomic.Bool
 	// closureTimes has the ledger time at which each closed account was closed.
-	closureTimes map[protocol.PatientID]int64
+	closureTimes       map[protocol.PatientID]int64
+	removedDevices     map[patientDevice]bool
+	expiringRejections expiringRejections
 
 	// keys, too, can be one entry ahead of head.
 	keys keyTable
@@ -80,6 +88,8 @@ type store struct {
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only ApplyEntry uses it.
 	frontier []tlog.Hash
+	// queuedRecords, too, belongs to ApplyEntry.
+	queuedRecords []queuedRecords
 }
 
 func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options {
@@ -98,6 +108,8 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 		TargetFileSizes: [7]int64{memTableBytes, 8 << 20},
 		FlushSplitBytes: 1 << 30,
 		EventListener: &pebble.EventListener{
+			// The deletion of a table frees its cache blocks.
+			TableDeleted: func(pebble.TableDeleteInfo) { malloc.ScheduleTrim() },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				onCorruption(fmt.Errorf("%w: file %s: %w", schema.ErrCorrupt, info.Path, info.Details))
 			},
@@ -123,11 +135,18 @@ func splitAtRecords(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ erro
 
 // openStore opens and loads the database in directory, and starts its audit indexer.
 func openStore(options Options, segments *segment.Store, directory string, mustExist bool) (*store, error) {
-	s := &store{compactions: newCompactionScheduler(), indexSignal: make(chan struct{}, 1)}
+	s := &store{compactions: newCompactionScheduler(), indexSignal: make(chan struct{}, 1), backgroundErrors: make(chan error)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
 	pebbleOptions.ErrorIfNotExists = mustExist
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.EventListener.FlushEnd = s.compactions, s.compactions.recordFlush
+	pebbleOptions.EventListener.BackgroundError = func(err error) {
+		pebbleOptions.Logger.Errorf("background error: %s", err)
+		select {
+		case s.backgroundErrors <- err:
+		default:
+		}
+	}
 	db, err := pebble.Open(directory, pebbleOptions)
 	if err != nil {
 		s.stop(err)
@@ -180,8 +199,24 @@ func (s *store) flushBatches(ctx context.Context) error {
 	case <-s.lifetime.Done():
 		return fmt.Errorf("flush ledger: %w", s.getFailure())
 	case <-ctx.Done():
-		return fmt.Errorf("flush ledger: %w", ctx.Err())
+		return fmt.Errorf("flush ledger: %w", context.Cause(ctx))
 	}
+}
+
+// flushBeforeClose is flushBatches until the first failure after closeFlushRetryDuration.
+// A flush that is only slow has no timeout, because closing the database waits for it anyway.
+func (s *store) flushBeforeClose() error {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	timer := time.AfterFunc(closeFlushRetryDuration, func() {
+		select {
+		case err := <-s.backgroundErrors:
+			cancel(err)
+		case <-ctx.Done():
+		}
+	})
+	defer timer.Stop()
+	return s.flushBatches(ctx)
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

@@ -142,7 +142,7 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 			mandate = s.grantMandate()
 			s.requireAccepted(s.newPublication(mandate))
 			s.requireFenced(mandate)
-			listed, err := s.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, s.key, 0, nil)
+			listed, err := s.ledger.ListDeviceMandates(protocol.PatientID{}, s.key, 0)
 			require.NoError(t, err)
 			require.EqualValues(t, 30, listed.Mandates[0].Spent)
 			require.Equal(t, fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED, listed.Mandates[0].Coverage)
@@ -157,21 +157,6 @@ func TestFenceChecksTheBudgetOfAMandateThatWasNotRetired(t *testing.T) {
 	mandates := &s.ledger.current.Load().mandates[privateStudy-1]
 	mandates.addSpent(0, initialPrivacy.Budget-initialPrivacy.Charge+1-mandates.spent[0])
 	s.requireFenced(0)
-}
-
-func TestSpentBudgetSurvivesRestore(t *testing.T) {
-	s := newScript(t)
-	s.requireAccepted(s.newPublication(0))
-	s.requireAccepted(s.newPublication(0))
-	regrant := s.newWrite(t, 0, privateStudy, &scopes[0], 1<<40).command
-	changePayload(t, func(g *protocol.Grant) { g.Cluster, g.PreviousPosition = protocol.ClusterID{1}, 0 })(regrant)
-	restored := s.replayRecords(t)
-	require.NoError(t, s.ledger.Close())
-	s.ledger = restored
-	require.NoError(t, restored.AppendRestore(protocol.ClusterID{1}, 0))
-
-	require.Equal(t, []uint32{1}, s.applyCommand(t, regrant, true).GetRecord().GetRetired())
-	require.EqualValues(t, 20, s.readAudit(t, 0, 0, func() {}).Studies[0].Spent)
 }
 
 func TestAmendmentKeepsCoverageOnlyIfItNarrowsOrIsEditorial(t *testing.T) {

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,23 +9,13 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
-// A grant, revocation or key authorization fails authentication until its key is enrolled or authorized. The ledger stores that rejection,
-// so that a delayed copy cannot apply. Anyone can send such writes, so all of them share one limit.
+// Release 1716145b proposes reject_grant for a write that failed authentication. This build proposes none. It applies
+// those of a stored Raft log or a rolling upgrade as that release does, and keeps their rejections final.
 const (
 	maxUnauthenticatedGrantCount = 10_000
 	// unauthenticatedCountName takes the role of a serial number in schema.RejectionCountTable, and is longer than any.
 	unauthenticatedCountName = "unauthenticated grants"
 )
-
-// NewGrantRejection returns the command that makes the failed authentication of grant final.
-// Its result is a rejection: with reasonQuotaExceeded if the ledger has not stored it, and otherwise with reasonBadSignature.
-func NewGrantRejection(grant *fedfencev1.SignedPayload, hasSignerKey bool) *fedfencev1.Command {
-	value := hashSignedGrant(grant)
-	if !hasSignerKey {
-		value = append(value, 0)
-	}
-	return &fedfencev1.Command{Kind: &fedfencev1.Command_RejectGrant{RejectGrant: value}}
-}
 
 // getRejectionLimit gives writes without a signer_key half of the limit, so that they cannot exhaust it for the others.
 func getRejectionLimit(hasSignerKey bool) uint32 {
@@ -61,17 +50,22 @@ func (t *transaction) storeUnauthenticatedGrant(value []byte) (*fedfencev1.Rejec
 		if rowCount >= getRejectionLimit(hasSignerKey) {
 			return newRejection(reasonQuotaExceeded, "the ledger has stored %d unauthenticated grants", rowCount), nil
 		}
-		t.store.unauthenticatedHashes.Store(string(hash), true)
+		t.store.addUnauthenticatedHash(hash)
 		t.setRejectionRow(k, uint8(reasonBadSignature))
 		t.setRejectionRow(countKey, rowCount+1)
 	}
 	return newRejection(reasonBadSignature, "the grant has failed authentication"), nil
 }
 
+func (s *store) addUnauthenticatedHash(hash []byte) {
+	s.unauthenticatedHashes.Store(string(hash), true)
+	s.hasUnauthenticatedHashes.Store(true)
+}
+
 func (s *store) loadUnauthenticatedHashes() error {
 	return schema.ScanPrefix(s.db, schema.RejectedCallTable.NewKey(), func(k schema.Key, row []byte) error {
 		if len(row) == 1 && row[0] == uint8(reasonBadSignature) {
-			s.unauthenticatedHashes.Store(string(k[1:]), true)
+			s.addUnauthenticatedHash(k[1:])
 		}
 		return nil
 	})
@@ -81,14 +75,9 @@ func getUnauthenticatedCountKey() schema.Key {
 	return schema.RejectionCountTable.NewKey().AddBytes([]byte(unauthenticatedCountName))
 }
 
-// getSignedWrite returns nil unless message is a patient's write.
-func getSignedWrite(message *fedfencev1.Command) *fedfencev1.SignedPayload {
-	return cmp.Or(message.GetGrant(), message.GetRevocation(), message.GetKeyAuthorization())
-}
-
 // hasFailedAuthentication reads no row if grant is nil.
 func (t *transaction) hasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool, error) {
-	if grant == nil {
+	if grant == nil || !t.store.hasUnauthenticatedHashes.Load() {
 		return false, nil
 	}
 	hash := hashSignedGrant(grant)
@@ -98,20 +87,4 @@ func (t *transaction) hasFailedAuthentication(grant *fedfencev1.SignedPayload) (
 	var storedReason uint8
 	err := t.readRejectionRow(schema.RejectedCallTable.NewKey().AddBytes(hash), &storedReason)
 	return storedReason != 0, err
-}
-
-// HasFailedAuthentication reports whether the ledger has stored the command of NewGrantRejection for grant.
-func (l *Ledger) HasFailedAuthentication(grant *fedfencev1.SignedPayload) (bool, error) {
-	return readStore(l, func(s *store) (bool, error) {
-		return (&transaction{rules: rules{store: s}}).hasFailedAuthentication(grant)
-	})
-}
-
-// CanStoreGrantRejection reports whether the server may propose another command of NewGrantRejection.
-func (l *Ledger) CanStoreGrantRejection(hasSignerKey bool) (bool, error) {
-	return readStore(l, func(s *store) (bool, error) {
-		var rowCount uint32
-		err := (&transaction{rules: rules{store: s}}).readRejectionRow(getUnauthenticatedCountKey(), &rowCount)
-		return rowCount < getRejectionLimit(hasSignerKey), err
-	})
 }

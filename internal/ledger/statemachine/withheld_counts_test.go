@@ -46,3 +46,20 @@ func TestSpentBudgetsStopTrainingOnlyWithoutCriteria(t *testing.T) {
 		require.Equal(t, criteria == nil, s.getStudy().PrivacyBudgetsSpent)
 	}
 }
+
+func TestThresholdSeedIsSetOnceByTheFirstRoundWithCriteria(t *testing.T) {
+	s := newScript(t)
+	s.requireAccepted(s.newPublication(0))
+	require.Empty(t, s.getStudy().ThresholdSeed)
+	var seeds [][]byte
+	for _, criteria := range [][]protocol.Criterion{{{Column: scopes[0].Fields[0], Operator: "=", Value: "0"}}, nil} {
+		terms := newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, "")
+		terms.Criteria = criteria
+		s.approveAmendment(terms, false)
+		s.requireAccepted(s.newPublication(s.grantMandate()))
+		seeds = append(seeds, s.getStudy().ThresholdSeed)
+		s.restartLedger()
+	}
+	require.Len(t, seeds[0], len(protocol.ID{}))
+	require.Equal(t, seeds[0], seeds[1])
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,19 @@ import (
 // NewCommand returns a command of the fedfence binary on a cluster directory. The end of the test kills it.
 func NewCommand(t testing.TB, directory string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
-	command.Env = append(os.Environ(), "FEDFENCE_CLUSTER="+directory)
+	command.Env = append(os.Environ(), "FEDFENCE_CLUSTER="+directory, "XDG_CONFIG_HOME="+getConfigDirectory(t, directory))
 	return command
+}
+
+// configDirectories maps a cluster directory to the configuration directory of its user, in which commands store statements.
+var configDirectories sync.Map
+
+func getConfigDirectory(t testing.TB, directory string) string {
+	path, exists := configDirectories.LoadOrStore(directory, t.TempDir())
+	if !exists {
+		t.Cleanup(func() { configDirectories.Delete(directory) })
+	}
+	return path.(string)
 }
 
 // RunCommand runs a NewCommand, and returns its output.

@@ -104,12 +104,12 @@ func (c *connection) passToHTTPServer(conn net.Conn) error {
 	defer c.isClosed.Store(true)
 	c.server.streamOwners.Store(c, nil)
 	defer c.server.streamOwners.Delete(c)
-	stopExpiryTimer := func() {}
-	defer func() { stopExpiryTimer() }()
+	stopWatching := func() {}
+	defer func() { stopWatching() }()
 	return c.socket.ServeStream(func(stream net.Conn) {
 		c.Conn = stream
-		if c.tls != nil {
-			stopExpiryTimer = pki.CloseAtExpiry(c.tls.ConnectionState(), c.server.config.TLS.Time(), stream)
+		if c.tls != nil && c.server.config.WatchCertificate != nil {
+			stopWatching = c.server.config.WatchCertificate(c.tls.ConnectionState(), stream)
 		}
 		if c.rank == poller.Anonymous {
 			c.server.anonymous.listener.offerConnection(conn)

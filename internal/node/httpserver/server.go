@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -51,14 +52,17 @@ type Config struct {
 	Handler http.Handler
 	// TLS is nil for plain HTTP. It must not be used elsewhere: New changes it.
 	TLS *tls.Config
+	// WatchCertificate, if set, closes socket once the client's certificate is no longer valid, unless stop is called first.
+	WatchCertificate func(state tls.ConnectionState, socket io.Closer) (stop func())
 	// NodeProtocols maps ALPN names to functions that serve a node's connection without HTTP.
 	NodeProtocols map[string]func(*tls.Conn, pki.Identity)
 	// MaxConnectionCount bounds the connections of all clients but nodes. It is at least 2.
 	MaxConnectionCount int
 	// ExtraPendingCount further connections may wait for their handshake. Each costs only a descriptor.
 	ExtraPendingCount int
-	// GetQueueDelay is that of poller.Interactive.
-	GetQueueDelay func() time.Duration
+	// GetQueueDelay, IsLagging and HasBacklog are those of poller.Interactive.
+	GetQueueDelay         func() time.Duration
+	IsLagging, HasBacklog func() bool
 	// ReportLoad is that of poller.Config.
 	ReportLoad func(poller.Load)
 	// StallTimeout replaces netconn.StallTimeout if it is not 0. It also closes idle connections.
@@ -153,9 +157,9 @@ func (s *Server) ServeListener(listener net.Listener) error {
 		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,
 		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout, ReportLoad: s.config.ReportLoad,
 		Interactive: &poller.Interactive{
-			MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay,
+			MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay, IsLagging: s.config.IsLagging, HasBacklog: s.config.HasBacklog,
 			ClaimsPriority: func(clientHello []byte) bool {
-				return s.config.TLS != nil && bytes.Contains(clientHello, []byte(protocol.CredentialALPN))
+				return s.config.TLS != nil && (bytes.Contains(clientHello, []byte(protocol.CredentialALPN)) || bytes.Contains(clientHello, []byte(protocol.ProbeALPN)))
 			},
 		},
 	})

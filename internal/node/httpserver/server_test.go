@@ -213,6 +213,10 @@ func TestOnlyACredentialPassesTheWaitingPatients(t *testing.T) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, context.DeadlineExceeded)
 	s.assertEcho(researcher, "/", 1)
+	// A probe gets its alert without a free slot.
+	probeConfig := &tls.Config{ServerName: protocol.LedgerServerName, NextProtos: []string{protocol.ProbeALPN}}
+	_, err = tls.DialWithDialer(&net.Dialer{Timeout: waitTimeout}, "tcp", s.address, probeConfig)
+	require.ErrorContains(t, err, "no application protocol")
 	s.unblock()
 	blocked.Wait()
 }

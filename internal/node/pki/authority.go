@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +34,8 @@ type Authority struct {
 // GenerateAuthority returns the PEM certificate and key of a new CA.
 func GenerateAuthority(clusterID protocol.ClusterID) ([]byte, error) {
 	return generateKeyPair(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "fedfence CA " + clusterID.String()},
+		// TLS libraries select an issuer by its name, so the authorities of a rotation need different ones.
+		Subject:               pkix.Name{CommonName: "fedfence CA " + clusterID.String(), SerialNumber: rand.Text()[:8]},
 		NotAfter:              time.Now().AddDate(authorityValidityYears, 0, 0),
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,
@@ -145,12 +147,15 @@ func LoadCredential(path string) (tls.Certificate, Identity, error) {
 	return keyPair, identity, nil
 }
 
-// VerifyCredential returns an error unless the CA of cluster issued credential.
+// VerifyCredential returns an error unless cluster trusts the issuer of credential for its role.
 // It leaves expiry to the TLS handshake, so the local clock does not matter.
 func VerifyCredential(credential tls.Certificate, cluster *protocol.Cluster) error {
 	roots, err := cluster.NewCertPool()
 	if err != nil {
 		return err
+	}
+	if identity, _ := ParseIdentity(credential.Leaf); slices.Contains(ClientRoles, identity.Role) {
+		roots.AppendCertsFromPEM([]byte(cluster.StaffCACertificates))
 	}
 	options := x509.VerifyOptions{Roots: roots, CurrentTime: credential.Leaf.NotBefore, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := credential.Leaf.Verify(options); err != nil {

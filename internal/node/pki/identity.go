@@ -32,10 +32,12 @@ const (
 	RoleResearcher Role = "researcher"
 	RoleReviewer   Role = "reviewer"
 	RoleAuditor    Role = "auditor"
+	// RoleWitness is that of the replicas of another organization's witness, which are clients of the ledger.
+	RoleWitness Role = "witness"
 )
 
-// ClientRoles are the roles of people, whose credentials cannot run a server.
-var ClientRoles = []Role{RoleOperator, RoleRegistrar, RoleResearcher, RoleReviewer, RoleAuditor}
+// ClientRoles are the roles of people and of the witness, whose credentials cannot run a node.
+var ClientRoles = []Role{RoleOperator, RoleRegistrar, RoleResearcher, RoleReviewer, RoleAuditor, RoleWitness}
 
 // GetServerName returns the TLS server name of a node role, and "" for any other role.
 func (r Role) GetServerName() string {
@@ -63,7 +65,7 @@ var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 // ValidateFields returns an error if the role is unknown or the name is malformed.
 func (i Identity) ValidateFields() error {
 	if i.Role.GetServerName() == "" && !slices.Contains(ClientRoles, i.Role) {
-		return fmt.Errorf("role %q is unknown, expected ledger, aggregator, operator, registrar, researcher, reviewer or auditor", i.Role)
+		return fmt.Errorf("role %q is unknown, expected ledger, aggregator, operator, registrar, researcher, reviewer, auditor or witness", i.Role)
 	}
 	if !namePattern.MatchString(i.Name) {
 		return fmt.Errorf("name %q is malformed, expected a match of %s", i.Name, namePattern)

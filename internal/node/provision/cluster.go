@@ -23,29 +23,64 @@ const (
 // CreateCluster writes a new cluster directory, which must be missing or empty,
 // and calls bootstrap with the configuration of each ledger. It writes the cluster
 // file last, so a directory that has one is complete. After an error the
-// directory is empty. previousIDs are the clusters that a restored one replaces.
-func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs ...protocol.ClusterID) (*protocol.Cluster, error) {
-	if err := validateAddresses(nodes, nil); err != nil {
-		return nil, err
-	}
-	counts := map[pki.Role]int{}
-	for _, planned := range nodes {
-		counts[planned.Role]++
-	}
-	if err := validateCounts(counts[pki.RoleLedger], counts[pki.RoleAggregator]); err != nil {
-		return nil, err
-	}
-	if err := lockEmptyDirectory(directory); err != nil {
-		return nil, err
-	}
-	cluster, err := writeCluster(directory, nodes, bootstrap, previousIDs)
-	if err != nil {
-		for _, path := range []string{GetClusterPath(directory), GetAuthorityPath(directory), getCertificateDirectory(directory), filepath.Dir(GetCredentialPath(directory, "")), GetNodePath(directory, "")} {
-			err = errors.Join(err, os.RemoveAll(path))
+// directory is empty.
+func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) error) (*protocol.Cluster, error) {
+	cluster := new(protocol.Cluster)
+	if err := fillEmptyDirectory(directory, nodes, cluster, func() error {
+		if _, err := installRoot(directory, "", cluster); err != nil {
+			return err
 		}
+		return writeCluster(directory, nodes, bootstrap, cluster)
+	}); err != nil {
 		return nil, err
 	}
 	return cluster, nil
+}
+
+// fillEmptyDirectory calls write, and then writes cluster as the cluster file. After an error it removes all files.
+func fillEmptyDirectory(directory string, nodes []Node, cluster *protocol.Cluster, write func() error) error {
+	if err := ValidateNodes(nodes); err != nil {
+		return err
+	}
+	if err := lockEmptyDirectory(directory); err != nil {
+		return err
+	}
+	cluster.FormatVersion, cluster.ID = protocol.ClusterFormatVersion, protocol.NewID()
+	err := write()
+	if err == nil {
+		err = writeClusterFile(directory, cluster)
+	}
+	if err != nil {
+		for _, path := range []string{
+			GetClusterPath(directory), GetRootPath(directory), getArchiveKeyPath(directory), getStatementPath(directory), GetAuthorityPath(directory),
+			getCertificateDirectory(directory), filepath.Dir(GetCredentialPath(directory, "")), GetNodePath(directory, ""),
+		} {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		return err
+	}
+	return nil
+}
+
+// ValidateNodes returns an error unless nodes can form a new cluster.
+func ValidateNodes(nodes []Node) error {
+	if err := validateAddresses(nodes, nil); err != nil {
+		return err
+	}
+	var ledgers []protocol.Server
+	for _, planned := range nodes {
+		if planned.Role == pki.RoleLedger {
+			ledgers = append(ledgers, protocol.Server{Address: planned.Address})
+		}
+	}
+	if err := validateCounts(len(ledgers), len(nodes)-len(ledgers)); err != nil {
+		return err
+	}
+	// Each copy of a single voter's directory is a majority, and installing it on another machine makes a copy.
+	if len(ledgers) == 1 && !node.AreOnLoopback(ledgers) {
+		return fmt.Errorf("the only ledger has the address %s, but a single voter must be on loopback: name at least 3 ledgers", ledgers[0].Address)
+	}
+	return nil
 }
 
 func validateCounts(ledgerCount, aggregatorCount int) error {
@@ -73,16 +108,15 @@ func lockEmptyDirectory(directory string) error {
 	return os.Mkdir(GetNodePath(directory, ""), secretDirectoryMode)
 }
 
-func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs []protocol.ClusterID) (*protocol.Cluster, error) {
-	cluster := &protocol.Cluster{FormatVersion: protocol.ClusterFormatVersion, ID: protocol.NewID(), PreviousIDs: previousIDs}
+func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, cluster *protocol.Cluster) error {
 	signer, err := writeCredentials(directory, cluster.ID)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	cluster.CACertificate = signer.EncodeCertificate()
 	signingKey, verifierKey, err := note.GenerateKey(rand.Reader, "fedfence/"+cluster.ID.String())
 	if err != nil {
-		return nil, fmt.Errorf("generate checkpoint key: %w", err)
+		return fmt.Errorf("generate checkpoint key: %w", err)
 	}
 	cluster.CheckpointKey = verifierKey
 	settings := map[pki.Role]node.Settings{
@@ -95,19 +129,19 @@ func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) e
 	}
 	for index, planned := range nodes {
 		if err := writeNode(directory, names[index], planned, settings[planned.Role], signer, cluster); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, server := range cluster.Ledgers {
 		config, err := node.LoadConfig(GetNodePath(directory, server.Name))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if err := bootstrap(config); err != nil {
-			return nil, fmt.Errorf("bootstrap %s: %w", server.Name, err)
+			return fmt.Errorf("bootstrap %s: %w", server.Name, err)
 		}
 	}
-	return cluster, writeClusterFile(directory, cluster)
+	return nil
 }
 
 // writeCredentials writes a new certificate authority and a credential for each client role.
@@ -123,7 +157,7 @@ func writeCredentials(directory string, clusterID protocol.ClusterID) (issuer, e
 	if err != nil {
 		return issuer{}, err
 	}
-	signer := issuer{authority, directory}
+	signer := issuer{Authority: authority, directory: directory}
 	for _, role := range pki.ClientRoles {
 		if err := signer.writeDefaultCredential(role); err != nil {
 			return issuer{}, err

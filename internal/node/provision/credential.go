@@ -43,10 +43,16 @@ func parseCertificate(data []byte) (Certificate, error) {
 	return Certificate{identity, parsed}, identity.ValidateFields()
 }
 
+func recordCertificate(directory string, certificate Certificate) error {
+	return writeSecretFile(filepath.Join(getCertificateDirectory(directory), certificate.FormatSerialNumber()+".pem"), pki.EncodeCertificate(certificate.Raw))
+}
+
 // issuer signs credentials, and records each certificate in a cluster directory.
 type issuer struct {
 	*pki.Authority
 	directory string
+	// cluster is the committed cluster file, or nil while it is being created.
+	cluster *protocol.Cluster
 }
 
 func loadIssuer(directory string) (issuer, *protocol.Cluster, error) {
@@ -55,10 +61,10 @@ func loadIssuer(directory string) (issuer, *protocol.Cluster, error) {
 		return issuer{}, nil, err
 	}
 	authority, err := pki.LoadAuthority(GetAuthorityPath(directory))
-	if err == nil && authority.EncodeCertificate() != cluster.CACertificate {
-		err = fmt.Errorf("%s is not the certificate authority of cluster %s", GetAuthorityPath(directory), cluster.ID)
+	if err == nil && !strings.HasPrefix(cluster.CACertificate, authority.EncodeCertificate()) {
+		err = fmt.Errorf("%s is not the certificate authority of cluster %s: if 'fedfence authority rotate' was interrupted, run it again", GetAuthorityPath(directory), cluster.ID)
 	}
-	return issuer{authority, directory}, cluster, err
+	return issuer{authority, directory, cluster}, cluster, err
 }
 
 // writeCredential records the certificate first, so that every credential that exists can be revoked.
@@ -71,16 +77,17 @@ func (i issuer) writeCredential(path string, identity pki.Identity, expiry time.
 	if err != nil {
 		return Certificate{}, err
 	}
-	recordPath := filepath.Join(getCertificateDirectory(i.directory), certificate.FormatSerialNumber()+".pem")
-	if err := writeSecretFile(recordPath, pki.EncodeCertificate(certificate.Raw)); err != nil {
+	if err := recordCertificate(i.directory, certificate); err != nil {
 		return Certificate{}, err
 	}
 	if identity.Role.GetServerName() != "" {
-		previous, err := os.ReadFile(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		previous, previousErr := readOptionalFile(path)
+		// The node may not know the issuer yet.
+		statement, statementErr := LoadStatement(i.directory, cmp.Or(i.cluster, new(protocol.Cluster)))
+		if err := errors.Join(previousErr, statementErr); err != nil {
 			return Certificate{}, err
 		}
-		credential = append(credential, pki.EncodePreviousKeys(previous)...)
+		credential = slices.Concat(credential, pki.EncodePreviousKeys(previous), protocol.EncodeStatements(statement))
 	}
 	return certificate, writeSecretFile(path, credential)
 }

@@ -1,6 +1,9 @@
 // Package provision creates and extends a cluster directory:
 //
 //	cluster.json          public description for clients
+//	root.pem              root key and the archive's private key, until the operator moves it offline
+//	archive-key.pem       the key with which ledgers write the archive
+//	trust.pem             the root's latest statement, if there is one
 //	ca.pem                certificate authority, with its key
 //	certificates/         every issued certificate, without its key
 //	credentials/ROLE.pem  one credential per client role
@@ -11,12 +14,16 @@ package provision
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/archivekey"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -32,6 +39,26 @@ func GetClusterPath(directory string) string { return filepath.Join(directory, n
 
 // GetAuthorityPath returns the path of the certificate authority in a cluster directory.
 func GetAuthorityPath(directory string) string { return filepath.Join(directory, "ca.pem") }
+
+// GetRootPath returns the path at which a new root file is written in a cluster directory.
+func GetRootPath(directory string) string { return filepath.Join(directory, "root.pem") }
+
+func getArchiveKeyPath(directory string) string {
+	return filepath.Join(directory, archivekey.WriterFileName)
+}
+
+func getStatementPath(directory string) string {
+	return filepath.Join(directory, node.StatementFileName)
+}
+
+// readOptionalFile returns nil for a missing file.
+func readOptionalFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
 
 // GetCredentialPath returns the path of a client role's credential in a cluster directory.
 func GetCredentialPath(directory string, role pki.Role) string {

@@ -26,6 +26,8 @@ type Node struct {
 	Address string
 	// PeerAddress is the host:port of an aggregator that other aggregators dial.
 	PeerAddress string
+	// Site is empty in a cluster with one site.
+	Site string `json:",omitempty"`
 }
 
 // PlanNode returns a node whose addresses come from nextAddress.
@@ -63,11 +65,17 @@ func (n Node) listAddresses() []string {
 	return []string{n.Address}
 }
 
-// validateAddresses checks that the addresses of nodes are well formed, distinct and not in used.
+// validateAddresses checks that the addresses of nodes are well formed, distinct and not in used, and that all or none have a site.
 func validateAddresses(nodes []Node, used []string) error {
 	for _, planned := range nodes {
 		if planned.Role.GetServerName() == "" {
 			return fmt.Errorf("node has role %q, expected ledger, gateway or aggregator", planned.Role)
+		}
+		if (planned.Site == "") != (nodes[0].Site == "") {
+			return fmt.Errorf("only one of the nodes at %s and %s has a site, expected SITE=HOST:PORT for all nodes or for none", nodes[0].Address, planned.Address)
+		}
+		if err := node.ValidateSiteName(planned.Site); err != nil {
+			return err
 		}
 		for _, address := range planned.listAddresses() {
 			if _, err := node.ParseHost(address); err != nil {
@@ -96,7 +104,7 @@ func appendServer(directory string, cluster *protocol.Cluster, planned Node) str
 		_, err := os.Lstat(GetNodePath(directory, name))
 		isListed := slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name })
 		if err != nil && !isListed && !slices.Contains(cluster.RevokedNodes, name) {
-			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
+			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address, Site: planned.Site})
 			return name
 		}
 	}
@@ -112,7 +120,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		}
 		hosts = append(hosts, host)
 	}
-	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
+	settings.Address, settings.PeerAddress, settings.Site = planned.Address, planned.PeerAddress, planned.Site
 	nodeDirectory := GetNodePath(directory, name)
 	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
 		return err
@@ -122,6 +130,9 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		return err
 	}
 	if planned.Role == pki.RoleLedger {
+		if err := errors.Join(copyArchiveKey(directory, name), copyArchiveSettings(directory, name)); err != nil {
+			return err
+		}
 		if err := jsonfile.WriteValue(filepath.Join(nodeDirectory, node.KnownMembersFileName), node.NewKnownMembers(cluster.ID), 0o600); err != nil {
 			return err
 		}
@@ -174,6 +185,9 @@ func AddNode(directory string, planned Node) (string, error) {
 	if planned.IsGateway && len(cluster.Gateways) >= protocol.MaxGatewayCount {
 		return "", fmt.Errorf("the cluster file already lists the maximum of %d gateways", protocol.MaxGatewayCount)
 	}
+	if site := cluster.Ledgers[0].Site; site != "" && planned.Site == "" {
+		return "", fmt.Errorf("the cluster has sites, so the node needs one, such as --site %s", site)
+	}
 	used, roleSettings, err := loadExistingNodes(directory, cluster, planned.Role)
 	if err != nil {
 		return "", err
@@ -191,7 +205,7 @@ func AddNode(directory string, planned Node) (string, error) {
 	}
 	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
 	if err == nil && planned.Role == pki.RoleLedger && !planned.IsGateway {
-		err = errors.Join(recordAddedLedger(directory, cluster, name), addLedgerToAggregators(directory, cluster, protocol.Server{Name: name, Address: planned.Address}))
+		err = errors.Join(recordAddedLedger(directory, cluster, name), addLedgerToAggregators(directory, cluster, protocol.Server{Name: name, Address: planned.Address, Site: planned.Site}))
 	}
 	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(GetNodePath(directory, name)))

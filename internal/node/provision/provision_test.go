@@ -81,12 +81,16 @@ func TestCreateClusterWritesPrivateNodeDirectories(t *testing.T) {
 	}
 }
 
+func TestSingleVoterMustBeOnLoopback(t *testing.T) {
+	require.ErrorContains(t, ValidateNodes(planNodes(t, 1, 1)), "must be on loopback")
+}
+
 func TestCreateClusterNeverOverwrites(t *testing.T) {
 	unrelated := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(unrelated, "notes.txt"), []byte("text"), 0o600))
 	for _, directory := range []string{createCluster(t), unrelated} {
 		before := readTree(t, directory)
-		_, err := CreateCluster(directory, planNodes(t, 1, 1), skipBootstrap)
+		_, err := CreateCluster(directory, planNodes(t, 3, 1), skipBootstrap)
 		require.ErrorContains(t, err, "is not empty")
 		require.Equal(t, before, readTree(t, directory))
 	}

@@ -2,166 +2,149 @@ package csvfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Filter holds criteria, and their columns in one table.
-type Filter struct {
-	table       *Table
-	criteria    []protocol.Criterion
-	indexes     []int
-	headerNames nameSet
+// Matcher evaluates eligibility criteria on one record at a time.
+type Matcher struct {
+	criteria []protocol.Criterion
+	readers  []*cells.Reader
 }
 
-// NewFilter finds the column of each criterion.
-func (t *Table) NewFilter(criteria []protocol.Criterion) (*Filter, error) {
-	filter := &Filter{table: t, criteria: criteria, headerNames: newNameSet(t.header)}
+// NewMatcher takes the decimalSeparator of cells.Column.NewReader.
+func NewMatcher(criteria []protocol.Criterion, decimalSeparator string) Matcher {
+	matcher := Matcher{criteria: criteria}
 	for _, criterion := range criteria {
+		matcher.readers = append(matcher.readers, criterion.GetDeclaration().NewReader(decimalSeparator))
+	}
+	return matcher
+}
+
+// MatchesRecord returns no error for a record that one criterion excludes, whatever its other cells are.
+func (m Matcher) MatchesRecord(readCell func(criterionIndex int) (string, error)) (isMatch bool, recordErr error) {
+	for i, criterion := range m.criteria {
+		var result cells.Result
+		cell, err := readCell(i)
+		if err == nil {
+			result, err = m.readers[i].CompareCell(cell, criterion.Operator, criterion.GetComparedValue())
+		}
+		if err != nil {
+			recordErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
+		} else if result != cells.True {
+			return false, nil
+		}
+	}
+	return recordErr == nil, recordErr
+}
+
+// CellCheck reports whether some, and whether all, of the cells that a model reads could be names instead of values.
+type CellCheck func(Row) (hasInvalidCell, hasOnlyText bool)
+
+var errAbsentCell = errors.New("row lacks the cell")
+
+// Exclusions counts the rows that criteria exclude.
+type Exclusions struct {
+	RowCount int
+	// InvalidRowCount is the part of RowCount in which a criterion's cell is missing, undeclared or implausible.
+	InvalidRowCount int
+	// FirstInvalidLine is the line number of the first such row.
+	FirstInvalidLine int
+}
+
+// filter holds criteria, and their columns in one table.
+type filter struct {
+	Matcher
+
+	table       *Table
+	indexes     []int
+	headerNames nameSet
+	checkCells  CellCheck
+	exclusions  Exclusions
+}
+
+// SelectRows returns the table of the rows that meet all criteria. It may have none. checkCells may be nil.
+func (t *Table) SelectRows(matcher Matcher, checkCells CellCheck) (*Table, error) {
+	f := &filter{Matcher: matcher, table: t, headerNames: newNameSet(t.header), checkCells: checkCells}
+	for _, criterion := range matcher.criteria {
 		found, err := t.FindColumns([]string{criterion.Column})
 		if err != nil {
 			return nil, fmt.Errorf("eligibility criterion %q: %w", criterion, err)
 		}
-		filter.indexes = append(filter.indexes, found[0])
+		f.indexes = append(f.indexes, found[0])
 	}
-	return filter, nil
+	selected := *t
+	selected.selectRow, selected.Exclusions = f.selectRow, &f.exclusions
+	return &selected, nil
 }
 
-// ListNumberColumns returns known, followed by the other columns that the criteria read as numbers.
-func (f *Filter) ListNumberColumns(known []NumberColumn) []NumberColumn {
+func (f *filter) selectRow(row Row) (bool, error) {
+	isSelected, err := f.MatchesRecord(func(i int) (string, error) {
+		if f.indexes[i] >= len(row.cells) {
+			return "", errAbsentCell
+		}
+		return row.ReadCell(f.indexes[i])
+	})
+	switch {
+	case errors.Is(err, errAbsentCell):
+		return true, nil // ForEachRow reports the row's width.
+	case !isSelected && err == nil && f.isOtherHeader(row):
+		return false, errOtherHeader
+	case !isSelected && err == nil:
+		f.countExclusion(f.table.padRow(row))
+	}
+	return isSelected, err
+}
+
+func (f *filter) countExclusion(row Row) {
+	f.exclusions.RowCount++
 	for i, index := range f.indexes {
-		known = f.table.AddComparedColumn(known, index, f.criteria[i])
-	}
-	return known
-}
-
-// AddComparedColumn adds the column at index to known if criterion orders it, or if the
-// result of an equality depends on the reading of a cell such as 1.000. Other columns may hold codes.
-func (t *Table) AddComparedColumn(known []NumberColumn, index int, criterion protocol.Criterion) []NumberColumn {
-	value, isNumber := protocol.ParseCellNumber(criterion.GetComparedValue())
-	if !isNumber {
-		return known
-	}
-	if i := slices.IndexFunc(known, func(column NumberColumn) bool { return column.Index == index }); i >= 0 {
-		known[i].ReadsOnlySign = known[i].ReadsOnlySign && value == 0
-		return known
-	}
-	if criterion.IsOrdering() {
-		return append(known, NumberColumn{Index: index})
-	}
-	for row := range t.scanDataRows {
-		cell := t.padRow(row).cells[index]
-		if IsAmbiguousNumber(cell) && criterion.MatchesCell(cell) != criterion.MatchesLocalCell(cell, cells.DecimalComma) {
-			return append(known, NumberColumn{Index: index, Magnitude: max(value, -value)})
+		cell, _ := row.ReadCell(index) // An unreadable cell counts as missing.
+		if result, _ := f.readers[i].CompareCell(cell, f.criteria[i].Operator, f.criteria[i].GetComparedValue()); result != cells.True && result != cells.False {
+			f.exclusions.InvalidRowCount++
+			f.exclusions.FirstInvalidLine = cmp.Or(f.exclusions.FirstInvalidLine, row.Line)
+			return
 		}
 	}
-	return known
-}
-
-// EvaluateCriterion reports whether cell meets criterion. An ordered number with
-// a unit or with the other decimal separator is an error, and not merely ineligible.
-func EvaluateCriterion(criterion protocol.Criterion, cell, decimalSeparator string) (isMatch bool, err error) {
-	if isMatch = criterion.MatchesLocalCell(cell, decimalSeparator); !isMatch && criterion.IsOrdering() && hasDigit(cell) {
-		_, err = ParseNumber(cell, decimalSeparator)
-	}
-	return isMatch, err
-}
-
-// Reading is what a model knows about the columns of a table.
-type Reading struct {
-	DecimalSeparator string
-	// MissingCodes are by column index. A missing value meets no criterion.
-	MissingCodes map[int]MissingCodes
-	// OtherMissingValues apply to the columns that MissingCodes lacks.
-	OtherMissingValues []string
-	// CheckCells, unless nil, reports whether some, and whether all, of the cells that the model reads could be names instead of values.
-	CheckCells func(Row) (hasInvalidCell, hasOnlyText bool)
-}
-
-// SelectRows returns the table of the rows that meet all criteria. It may have none.
-func (f *Filter) SelectRows(reading Reading) *Table {
-	selected, codes := *f.table, map[int]MissingCodes{}
-	for i, index := range f.indexes {
-		codes[index] = NewMissingCodes(reading.OtherMissingValues, f.criteria[i].IsOrdering())
-	}
-	maps.Copy(codes, reading.MissingCodes)
-	reading.MissingCodes = codes
-	selected.selectRow = func(row Row) (bool, error) {
-		isSelected, err := f.matchesRow(row, reading)
-		if !isSelected && f.isOtherHeader(row, reading) {
-			return false, errOtherHeader
-		}
-		return isSelected, err
-	}
-	return &selected
 }
 
 // isOtherHeader takes a row that a criterion excludes, and that therefore gets no other validation.
 // If it is a header, the later rows may have an unsigned column in the position of a signed one.
-func (f *Filter) isOtherHeader(row Row, reading Reading) bool {
+func (f *filter) isOtherHeader(row Row) bool {
 	names := f.headerNames
 	hasCriterionName := slices.ContainsFunc(f.indexes, func(index int) bool { return index < len(row.cells) && names[CollapseName(row.cells[index])] })
 	var hasInvalidCell, hasOnlyText bool
-	if reading.CheckCells != nil {
-		hasInvalidCell, hasOnlyText = reading.CheckCells(f.table.padRow(row))
+	if f.checkCells != nil {
+		hasInvalidCell, hasOnlyText = f.checkCells(f.table.padRow(row))
 	}
 	for i, index := range f.indexes {
-		cell := f.table.padRow(row).cells[index]
-		hasInvalidCell = hasInvalidCell || f.criteria[i].IsOrdering() && !cells.IsNumber(cell) && !cells.IsUnknown(cell)
+		value, err := f.readers[i].ReadCell(f.table.padRow(row).cells[index])
+		hasInvalidCell = hasInvalidCell || f.criteria[i].IsOrdering() && (err != nil || value.State == cells.Undeclared)
 	}
 	// A data row may have a column's name as a value, such as "stroke", but then in a valid cell or an unread one.
 	return hasInvalidCell && (hasCriterionName || names.countMatches(row.cells) > 1) || hasOnlyText && !slices.ContainsFunc(row.cells, cells.IsNumber)
 }
 
-// matchesRow returns no error for a row that one criterion excludes. It may have any other cells, or lack them.
-func (f *Filter) matchesRow(row Row, reading Reading) (isMatch bool, rowErr error) {
-	for i, criterion := range f.criteria {
-		if f.indexes[i] >= len(row.cells) {
-			continue
-		}
-		cell, err := row.ReadCell(f.indexes[i])
-		if reading.MissingCodes[f.indexes[i]].MatchesCell(cell, reading.DecimalSeparator) && cell != criterion.GetComparedValue() {
-			return false, nil
-		}
-		if err == nil {
-			if isMatch, err = EvaluateCriterion(criterion, cell, reading.DecimalSeparator); !isMatch && err == nil {
-				return false, nil
-			}
-		}
-		if err != nil {
-			rowErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
+// RequireExactNames adds the columns with HasExactName to ExactNames.
+func (t *Table) RequireExactNames(columns []cells.Column) {
+	for _, column := range columns {
+		if column.HasExactName {
+			t.ExactNames = append(slices.Clip(t.ExactNames), column.Name)
 		}
 	}
-	return true, rowErr
 }
 
-func (f *Filter) hasRow(decimalSeparator string) (hasRow bool, err error) {
-	err = f.SelectRows(Reading{DecimalSeparator: decimalSeparator}).ForEachRow(func(Row) error {
-		hasRow = true
-		return nil
-	})
-	return hasRow && err == nil, err
-}
-
-// HasEligibleRow reports whether a row of the file at path meets the criteria of terms.
-// It is an error if the file lacks a column that terms name.
-//
-// Eligibility must not depend on a model, which holds the study's decimal separator. Where the file
-// leaves that open, a row counts if it is eligible in either reading, and each round then selects the right rows.
-func HasEligibleRow(path string, terms *protocol.Terms) (bool, error) {
-	var columns []string
-	for _, field := range terms.Fields {
-		columns = slices.Concat(columns, field.Columns)
-	}
+// HasEligibleRow reports whether a row of the file at path meets the criteria of terms. No model has a part in that.
+// It is an error if the file lacks a column that terms name, or if the answer depends on an ambiguous number.
+func HasEligibleRow(path string, terms *protocol.Terms) (hasRow bool, err error) {
+	columns := terms.ListColumnNames()
 	// The terms of a study from cluster version 1 list no columns.
-	if len(columns) == 0 && len(terms.Criteria) == 0 {
+	if len(columns) == 0 {
 		return true, nil
-	} else if len(columns) == 0 {
-		columns = []string{terms.Criteria[0].Column}
 	}
 	file, err := ReadFile(path)
 	if err != nil {
@@ -171,22 +154,24 @@ func HasEligibleRow(path string, terms *protocol.Terms) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	indexes, columnErr := table.FindColumns(columns)
-	filter, err := table.NewFilter(terms.Criteria)
+	table.RequireExactNames(terms.Columns)
+	_, columnErr := table.FindColumns((&protocol.Terms{Fields: terms.Fields}).ListColumnNames())
+	selected, err := table.SelectRows(NewMatcher(terms.Criteria, ""), nil)
 	if err := cmp.Or(columnErr, err); err != nil {
 		return false, err
 	}
-	var signedColumns []NumberColumn
-	for _, index := range indexes {
-		signedColumns = append(signedColumns, NumberColumn{Index: index})
+	var ambiguityErr error
+	selectRow := selected.selectRow
+	selected.selectRow = func(row Row) (bool, error) {
+		isSelected, err := selectRow(row)
+		if errors.Is(err, cells.ErrAmbiguousNumber) {
+			ambiguityErr, err = cmp.Or(ambiguityErr, fmt.Errorf("line %d: %w", row.Line, err)), nil
+		}
+		hasRow = hasRow || isSelected
+		return isSelected, err
 	}
-	if separator, err := table.FindDecimalSeparator(filter.ListNumberColumns(signedColumns)); err == nil {
-		return filter.hasRow(separator)
+	if err := selected.ForEachRow(func(Row) error { return nil }); err != nil || !hasRow {
+		return false, cmp.Or(err, ambiguityErr)
 	}
-	hasPointRow, pointErr := filter.hasRow(cells.DecimalPoint)
-	hasCommaRow, commaErr := filter.hasRow(cells.DecimalComma)
-	if commaErr != nil {
-		return hasPointRow, pointErr
-	}
-	return hasPointRow || hasCommaRow, nil
+	return true, nil
 }

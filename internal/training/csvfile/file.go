@@ -95,6 +95,14 @@ func (f *File) splitFirstRow() (widest Row, separator byte) {
 // must not be empty. A file without a header must have the columns of
 // columnOrder, and is an error if columnOrder is empty.
 func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
+	table, err := f.locateTable(expectedNames, columnOrder)
+	if err == nil {
+		f.readTitles(table)
+	}
+	return table, err
+}
+
+func (f *File) locateTable(expectedNames, columnOrder []string) (*Table, error) {
 	table, matchCount := f.findHeader(expectedNames)
 	// A data row can hold one name as a value, such as the class "stroke" of the column "stroke".
 	if matchCount > 1 || matchCount == 1 && (len(table.Names) != len(columnOrder) || !slices.ContainsFunc(table.Names, cells.IsNumber)) {
@@ -108,8 +116,8 @@ func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
 	}
 	switch {
 	case !slices.ContainsFunc(row.cells, cells.IsNumber):
-		return nil, fmt.Errorf("line %d: no header names the column %q: the first row is %.40q%s",
-			row.Line, expectedNames[0], row.cells[:min(len(row.cells), 20)], describeEncoding(row.cells))
+		return nil, &cells.MissingColumnError{Column: expectedNames[0], Err: fmt.Errorf("line %d: no header names the column %q: the first row is %.40q%s",
+			row.Line, expectedNames[0], row.cells[:min(len(row.cells), 20)], describeEncoding(row.cells))}
 	case len(columnOrder) == 0:
 		return nil, fmt.Errorf("line %d: no header names the column %q: add a header row", row.Line, expectedNames[0])
 	case len(row.cells) != len(columnOrder):

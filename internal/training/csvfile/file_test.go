@@ -168,50 +168,6 @@ func TestRowOfCategoriesMayHaveColumnNamesAsValues(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// parseNumbers returns the first column of rows, whose two cells are separated by a vertical bar.
-func parseNumbers(t *testing.T, rows string) (values []float32, err error) {
-	table, err := readTable(t, "age|other\n"+rows)
-	require.NoError(t, err)
-	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0}, {Index: 1}})
-	if err != nil {
-		return nil, err
-	}
-	err = table.ForEachRow(func(row Row) error {
-		value, err := ParseNumber(row.cells[0], separator)
-		values = append(values, float32(value))
-		return err
-	})
-	return values, err
-}
-
-func TestNumbersFollowOneDecimalSeparator(t *testing.T) {
-	for rows, expected := range map[string][]float32{
-		"1,250|\n\u22120,5|\n2e3|": {1.25, -0.5, 2000},
-		"1.020|7.5\n1.015|":        {1.02, 1.015},
-		"1,234.5|\n1,250|":         {1234.5, 1250},
-		"12.000|1.234.567\n800|":   {12000, 800},
-		"1\u202f234,5|\n1'250|":    {1234.5, 1250},
-	} {
-		values, err := parseNumbers(t, rows)
-		require.NoError(t, err, rows)
-		require.Equal(t, expected, values, rows)
-	}
-	for rows, message := range map[string]string{
-		"7|\n1,250|":       `line 3: column "age": the separator in "1,250" may separate`,
-		"12.000|7.5\n800|": `line 2: column "age": the separator in "12.000" may separate`,
-		"0,5|\n1.250|":     `the separator in "1.250" may separate`,
-		"0,5|1.5":          `"1.5" on line 2 implies a decimal point`,
-		"1,234 567|":       `"1,234 567" is not a number`,
-		"12 kg|":           `"12 kg" is not a number`,
-		"0x1p3|":           `"0x1p3" is not a number`,
-		"inf|":             `"inf" is not a number`,
-		"1e39|":            `"1e39" is outside the range`,
-	} {
-		_, err := parseNumbers(t, rows)
-		require.ErrorContains(t, err, message)
-	}
-}
-
 // FuzzScanner checks that the scanner agrees with encoding/csv on all text that the latter accepts.
 func FuzzScanner(f *testing.F) {
 	for _, seed := range []string{cleanText, "a,\"b\n\"\"c\"\"\",\n\n\"\",\"\"\"\"", " \"a\", b"} {

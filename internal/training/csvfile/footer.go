@@ -62,7 +62,7 @@ func hasConclusiveSums(footer []Row, records iter.Seq[Row], signed signedColumns
 
 // isUniqueWord reports whether label is a word without digits that is the first cell of none of records.
 func isUniqueWord(label string, records iter.Seq[Row]) bool {
-	if !isWord(label) || hasDigit(label) {
+	if !isWord(label) || cells.HasDigit(label) {
 		return false
 	}
 	for row := range records {
@@ -81,12 +81,12 @@ func isFooterLabel(label string, records iter.Seq[Row]) bool {
 		resemblesLabel = func(cell string) bool { return cell == "" }
 	case cells.IsUnknown(label) && !cells.IsSpreadsheetError(label):
 		return false
-	case !hasDigit(label):
-		resemblesLabel = func(cell string) bool { return !hasDigit(cell) }
+	case !cells.HasDigit(label):
+		resemblesLabel = func(cell string) bool { return !cells.HasDigit(cell) }
 	case hasTotalWord(label):
 		resemblesLabel = hasTotalWord
 	case hasAlphabeticWord(label):
-		resemblesLabel = func(cell string) bool { return !hasDigit(cell) || hasAlphabeticWord(cell) }
+		resemblesLabel = func(cell string) bool { return !cells.HasDigit(cell) || hasAlphabeticWord(cell) }
 	default:
 		return false
 	}
@@ -108,7 +108,7 @@ func hasTotalWord(cell string) bool {
 
 // hasAlphabeticWord distinguishes a phrase such as "Summe 2027" from a date, a number or a code such as V10.
 func hasAlphabeticWord(cell string) bool {
-	return slices.ContainsFunc(strings.Fields(cell), func(word string) bool { return isWord(word) && !hasDigit(word) })
+	return slices.ContainsFunc(strings.Fields(cell), func(word string) bool { return isWord(word) && !cells.HasDigit(word) })
 }
 
 func isNotLetter(character rune) bool { return !unicode.IsLetter(character) }

@@ -98,7 +98,7 @@ func (t *Table) checkTitleRows(rows []Row) error {
 	for _, row := range rows {
 		hasWord := false
 		for i, cell := range record.cells[:min(len(record.cells), len(row.cells))] {
-			hasWord = hasWord || hasDigit(cell) && isWord(row.cells[i]) && !hasDigit(row.cells[i])
+			hasWord = hasWord || cells.HasDigit(cell) && isWord(row.cells[i]) && !cells.HasDigit(row.cells[i])
 		}
 		if !hasWord || len(rows) > 1 || row.Line == t.firstLine-1 && countCells(row.cells) == countCells(t.header) {
 			return fmt.Errorf("line %d: the row may be a title or a record: remove it, or move it below the header on line %d", row.Line, t.firstLine)
@@ -117,7 +117,7 @@ func (t *Table) hasRowBefore(line int, sharedNames, expected nameSet) bool {
 	}
 	sharesNames := sharedNames.countMatches(t.header) > 1
 	for i, cell := range next.cells[:min(len(next.cells), len(t.header))] {
-		name, isToken := CollapseName(t.header[i]), !strings.Contains(cell, " ") && (hasDigit(cell) || strings.Contains(cell, "@"))
+		name, isToken := CollapseName(t.header[i]), !strings.Contains(cell, " ") && (cells.HasDigit(cell) || strings.Contains(cell, "@"))
 		if sharesNames && sharedNames[name] && cell != "" || expected[name] && isToken && len(next.cells) == len(t.header) && !strings.ContainsAny(cell, separators) {
 			return true
 		}

@@ -46,7 +46,7 @@ func enclosesRow(row Row, separator byte) bool {
 	first := splitLine(firstLine)
 	var digitIndexes []int
 	for i, cell := range first[:min(len(first), len(row.cells))] {
-		if hasDigit(cell) && !strings.HasPrefix(cell, `"`) {
+		if cells.HasDigit(cell) && !strings.HasPrefix(cell, `"`) {
 			digitIndexes = append(digitIndexes, i)
 		}
 	}
@@ -54,7 +54,7 @@ func enclosesRow(row Row, separator byte) bool {
 		later := splitLine(line)
 		return len(later) == len(row.cells) && digitIndexes == nil ||
 			len(later) >= len(row.cells) && slices.ContainsFunc(digitIndexes, func(i int) bool {
-				return hasDigit(later[i]) && cells.IsNumber(later[i]) == cells.IsNumber(first[i])
+				return cells.HasDigit(later[i]) && cells.IsNumber(later[i]) == cells.IsNumber(first[i])
 			})
 	})
 }

@@ -21,7 +21,7 @@ type signedColumns map[int]bool
 func (s signedColumns) addRow(row Row) {
 	for index, cell := range row.cells {
 		if cell = strings.TrimSpace(cell); strings.HasPrefix(cell, "-") || strings.HasPrefix(cell, "\u2212") {
-			s[index] = s[index] || hasDigit(cell)
+			s[index] = s[index] || cells.HasDigit(cell)
 		}
 	}
 }

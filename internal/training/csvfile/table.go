@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // Table is the header and the data rows of a File.
@@ -14,10 +15,14 @@ type Table struct {
 	Names []string
 	// ExactNames denote only a column with the same spelling, because another letter case is known to name another column.
 	ExactNames []string
+	// Exclusions is set in a result of SelectRows. Each call of ForEachRow adds to it.
+	Exclusions *Exclusions
 
 	// header is nil in a file without one.
 	header    []string
 	firstLine int
+	// titles are the rows above the header.
+	titles []Row
 	// body is positioned at the first data row.
 	body scanner
 	// selectRow, if set, reports the rows that ForEachRow handles. It also receives rows that lack cells.
@@ -41,7 +46,7 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 		}
 		switch {
 		case len(matches) == 0 || isUndecodable(name):
-			return nil, fmt.Errorf("line %d: no column is named %q%s", t.firstLine, name, describeEncoding(t.header))
+			return nil, &cells.MissingColumnError{Column: name, Err: fmt.Errorf("line %d: no column is named %q%s", t.firstLine, name, describeEncoding(t.header))}
 		case len(matches) > 1:
 			return nil, fmt.Errorf("line %d: more than one column is named %q", t.firstLine, name)
 		case nameByIndex[matches[0]] != "":
@@ -81,7 +86,7 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	}
 	switch {
 	case len(lastRows) == 0:
-		return errors.New("file has a header and no data rows")
+		return &cells.MissingColumnError{Err: errors.New("file has a header and no data rows")}
 	case fillsUnnamedEnd:
 		return fmt.Errorf("line %d: every row has a value in the last column, which has no name: name it, or put cells that contain %q in quotes", firstComplete.Line, t.body.separator)
 	case totalLabelIndex >= 0:
@@ -90,15 +95,11 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 	return cmp.Or(t.checkFooter(lastRows, signed), quotes.checkRows())
 }
 
-// scanDataRows is an iterator. It skips the repeated headers of concatenated exports.
+// scanDataRows is an iterator. It skips the repeated titles and headers of concatenated exports.
 func (t *Table) scanDataRows(yield func(Row) bool) {
-	scanner, header := t.body, t.header[:countCells(t.header)]
-	// Where the letter case distinguishes two columns, it does so in every header.
-	isSameName := func(cell, name string) bool {
-		return cell == name || strings.EqualFold(cell, name) && !slices.Contains(header, cell) && !slices.Contains(t.ExactNames, name)
-	}
+	scanner := t.body
 	for row, ok := scanner.scanRow(); ok; row, ok = scanner.scanRow() {
-		if !slices.EqualFunc(row.cells[:countCells(row.cells)], header, isSameName) && !yield(row) {
+		if !t.isRepeatedHeader(row) && !t.isRepeatedTitle(row, &scanner) && !yield(row) {
 			return
 		}
 	}
@@ -136,7 +137,7 @@ func (t *Table) handleSelectedRow(row Row, handle func(Row) error) error {
 		}
 	}
 	if minWidth := t.countRequiredCells(); len(row.cells) < minWidth {
-		return fmt.Errorf("row has %d cells, but line %d has %d (separator %q)", len(row.cells), t.firstLine, minWidth, t.body.separator)
+		return fmt.Errorf("row has %d cells, but line %d has %d (separator %q): complete the row, or remove it", len(row.cells), t.firstLine, minWidth, t.body.separator)
 	}
 	return handle(t.padRow(row))
 }

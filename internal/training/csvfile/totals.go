@@ -33,7 +33,7 @@ func (t *Table) findTotalLabel(row Row) (index int, canBeValue bool) {
 	if !isLabel {
 		return -1, false
 	}
-	return index, canBeValue && (end < 0 || !strings.Contains(row.cells[index], ":") && !hasDigit(row.cells[index]))
+	return index, canBeValue && (end < 0 || !strings.Contains(row.cells[index], ":") && !cells.HasDigit(row.cells[index]))
 }
 
 // checkTotals refuses a table with a row of totals. labelIndex is the column of the first of totalLabels.
@@ -47,7 +47,7 @@ func (t *Table) checkTotals(labelIndex int, signed signedColumns) error {
 		index, canBeValue := t.findTotalLabel(row)
 		if index < 0 {
 			other := t.padRow(row).cells[labelIndex]
-			hasOtherWord, hasOtherDigit = hasOtherWord || other != "" && !hasDigit(other), hasOtherDigit || hasDigit(other)
+			hasOtherWord, hasOtherDigit = hasOtherWord || other != "" && !cells.HasDigit(other), hasOtherDigit || cells.HasDigit(other)
 			sinceLabel.addRow(row)
 			all.addRow(row)
 			continue
@@ -75,8 +75,6 @@ func (t *Table) newTotalsError(row Row) error {
 	index, _ := t.findTotalLabel(row)
 	return fmt.Errorf("line %d: the row begins with %q: remove the row of totals, or if that is a value, put another column first", row.Line, row.cells[index])
 }
-
-func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }
 
 func isWord(cell string) bool {
 	first, _ := utf8.DecodeRuneInString(cell)

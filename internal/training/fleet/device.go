@@ -22,11 +22,12 @@ type Participation struct {
 }
 
 type device struct {
-	index     int
-	patientID protocol.PatientID
-	publicKey protocol.PublicKey
-	patient   *client.Patient
-	device    *client.Device
+	index       int
+	patientID   protocol.PatientID
+	publicKey   protocol.PublicKey
+	keyPosition uint64
+	patient     *client.Patient
+	device      *client.Device
 	// studyStarts is nil until the device runs. It receives the round duration of each study that starts.
 	studyStarts chan time.Duration
 }
@@ -66,7 +67,7 @@ func (contextWithoutDeadline) Deadline() (time.Time, bool) { return time.Time{},
 
 // newParticipant serves the studies in latestRounds for which the device has rows.
 func (f *Fleet) newParticipant(d *device, latestRounds map[uint32]uint64) *client.Participant[struct{}] {
-	seed := rand.NewPCG(uint64(d.index), f.config.Seed).Uint64()
+	seed := deriveDeviceSeed(f.config.Seed, d.index)
 	dropoutRandoms := map[uint32]*rand.Rand{}
 	for id, study := range f.studies {
 		if _, isMember := slices.BinarySearch(study.memberIndexes, d.index); !isMember {
@@ -85,6 +86,7 @@ func (f *Fleet) newParticipant(d *device, latestRounds map[uint32]uint64) *clien
 			_, isRunning := latestRounds[study]
 			return !isRunning || dropoutRandoms[study] == nil
 		},
+		CheckStudy:    func(uint32, *protocol.Terms) error { return nil },
 		IsEligible:    func(*protocol.Terms) (bool, error) { return true, nil },
 		DeclinesRound: func(study uint32) bool { return dropoutRandoms[study].Float64() < f.config.DropoutFraction },
 		OnOutcome: func(outcome client.Outcome, err error) {
@@ -96,10 +98,21 @@ func (f *Fleet) newParticipant(d *device, latestRounds map[uint32]uint64) *clien
 			}
 		},
 	}
-	train.Device{Seed: seed, ReadTable: func(_ *train.Spec, task *train.Task) (*train.Table, error) {
+	SeedDevice(participant, train.Device{ReadTable: func(_ *train.Spec, task *train.Task) (*train.Table, error) {
 		return f.studies[task.Study].ReadTable(d.index), nil
-	}}.ServeRounds(participant)
+	}}, f.config.Seed, d.index)
 	return participant
+}
+
+func deriveDeviceSeed(fleetSeed uint64, deviceIndex int) uint64 {
+	return rand.NewPCG(uint64(deviceIndex), fleetSeed).Uint64()
+}
+
+// SeedDevice makes device answer the participant's rounds, with the order of rows and the rounding of one device of a fleet.
+func SeedDevice(participant *client.Participant[struct{}], device train.Device, fleetSeed uint64, deviceIndex int) {
+	device.Seed = deriveDeviceSeed(fleetSeed, deviceIndex)
+	participant.RoundingSeed = device.Seed
+	device.ServeRounds(participant)
 }
 
 func (f *Fleet) recordParticipation(participation Participation) {

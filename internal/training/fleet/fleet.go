@@ -149,6 +149,9 @@ func (f *Fleet) enrollBatch(ctx context.Context, batch []*device) error {
 	if err != nil {
 		return err
 	}
+	for i, d := range batch {
+		d.keyPosition = outcomes[i].GetReceipt().GetPosition()
+	}
 	return findRejection(outcomes)
 }
 
@@ -184,10 +187,14 @@ func (f *Fleet) GrantMandates(ctx context.Context, study Study, deviceIndexes []
 	return nil
 }
 
-func (f *Fleet) grantBatch(ctx context.Context, request client.GrantRequest, batch []*device) (err error) {
+func (f *Fleet) grantBatch(ctx context.Context, request client.GrantRequest, batch []*device) error {
+	cluster, err := f.config.DeviceClient.GetClusterInfo(ctx)
+	if err != nil {
+		return err
+	}
 	writes := make([]*fedfencev1.SignedPayload, len(batch))
 	for i, d := range batch {
-		request.DeviceKeys = []protocol.PublicKey{d.publicKey}
+		request.DeviceKeys, request.Validity = []protocol.PublicKey{d.publicKey}, client.NewValidity(cluster, d.keyPosition)
 		if writes[i], err = d.patient.SignGrant(request); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,10 +21,11 @@ import (
 // maxPendingResultCount bounds the ended rounds that wait for evaluation.
 const maxPendingResultCount = 1024
 
+// studyCheckInterval is the time within which a fleet notices an amendment or a closure that ends a study between two rounds.
+const studyCheckInterval = time.Second
+
 // ErrTooFewDevices ends the training of a fleet that can no longer publish a version.
 var ErrTooFewDevices = errors.New("too few devices have a mandate and privacy budget left")
-
-var errFinished = errors.New("every study has reached its last version")
 
 // openRound counts the failures from a round's opening until its end.
 type openRound struct {
@@ -79,59 +81,85 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 	for _, study := range f.studies {
 		afterPosition = min(afterPosition, study.grantPosition)
 	}
-	var budgetErr error
-	err := f.config.Reader.WatchRounds(ctx, afterPosition, func(notice *fedfencev1.Round) error {
-		study := unfinished[notice.GetStudyId()]
-		if study == nil || notice.GetOpenPosition() <= study.grantPosition {
-			return nil
-		}
-		if notice.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-			if study.latestRound.Swap(&openRound{number: notice.GetNumber()}) == nil {
-				f.startMembers(ctx, &members, study)
-			}
-			return nil
-		}
-		select {
-		case results <- newRoundResult(study.Study, notice, study.latestRound.Load()):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if notice.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-			study.publishedCount++
-		}
-		isFinished, err := f.isStudyFinished(ctx, study, notice)
-		if isFinished && err != nil {
-			budgetErr = err
-		} else if err != nil {
-			return err
-		}
-		if isFinished {
-			study.isFinished.Store(true)
-			delete(unfinished, study.GetId())
-		}
-		if len(unfinished) == 0 {
-			return errFinished
-		}
-		return nil
-	})
-	if errors.Is(err, errFinished) {
-		return budgetErr
+	notices, watchErrors := make(chan *fedfencev1.Round), make(chan error, 1)
+	go func() {
+		watchErrors <- f.config.Reader.WatchRounds(ctx, afterPosition, func(notice *fedfencev1.Round) error { return sendValue(ctx, notices, notice) })
+	}()
+	// endedRounds has the last round of each unfinished study that is between two rounds. Before the fleet's first round, it has only the study's ID.
+	endedRounds, ticker := make(map[uint32]*fedfencev1.Round), time.NewTicker(studyCheckInterval)
+	defer ticker.Stop()
+	for id := range unfinished {
+		endedRounds[id] = &fedfencev1.Round{StudyId: id}
 	}
-	return err
+	var budgetErr error
+	for len(unfinished) > 0 {
+		var checkedRounds []*fedfencev1.Round
+		select {
+		case err := <-watchErrors:
+			return err
+		case <-ticker.C:
+			checkedRounds = slices.Collect(maps.Values(endedRounds))
+		case notice := <-notices:
+			study := unfinished[notice.GetStudyId()]
+			if study == nil || notice.GetOpenPosition() <= study.grantPosition {
+				continue
+			}
+			if notice.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+				if delete(endedRounds, study.GetId()); study.latestRound.Swap(&openRound{number: notice.GetNumber()}) == nil {
+					f.startMembers(ctx, &members, study)
+				}
+				continue
+			}
+			if err := sendValue(ctx, results, newRoundResult(study.Study, notice, study.latestRound.Load())); err != nil {
+				return err
+			}
+			if notice.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+				study.publishedCount++
+			}
+			endedRounds[study.GetId()], checkedRounds = notice, []*fedfencev1.Round{notice}
+		}
+		for _, ended := range checkedRounds {
+			study := unfinished[ended.GetStudyId()]
+			isFinished, err := f.isStudyFinished(ctx, study, ended)
+			if isFinished {
+				budgetErr = cmp.Or(err, budgetErr)
+				study.isFinished.Store(true)
+				delete(unfinished, study.GetId())
+				delete(endedRounds, study.GetId())
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return budgetErr
+}
+
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // isStudyFinished reports whether the fleet leaves a study after an ended round. It reads the study again,
 // because an amendment or a rollback can move its end. An exhausted budget is also an error.
+// Before the fleet's first round only a closure counts, because its grants may still resume the study.
 func (f *Fleet) isStudyFinished(ctx context.Context, study *studyState, ended *fedfencev1.Round) (bool, error) {
 	if study.VersionCount > 0 && study.publishedCount == study.VersionCount {
 		return true, nil
 	}
 	current, err := f.config.Reader.GetStudy(ctx, study.GetId())
-	if err != nil || current.GetLastRound().GetNumber() > ended.GetNumber() {
+	// The notice of a later round is still to come, unless that round precedes the fleet's grants.
+	if last := current.GetLastRound(); err != nil || last.GetNumber() > ended.GetNumber() && last.GetOpenPosition() > study.grantPosition {
 		return false, err
 	}
 	cause := consent.CheckOpensRounds(current, ended.GetEndTimeMs())
-	if errors.Is(cause, consent.ErrCompensationBudget) {
+	if isClosed := errors.Is(cause, consent.ErrStudyClosed); isClosed || ended.GetNumber() == 0 {
+		return isClosed, nil
+	}
+	if errors.Is(cause, consent.ErrCompensationBudget) && (!study.AwaitsQueries || !CanPayQuery(current)) {
 		return true, fmt.Errorf("study %s: %w", study.GetName(), cause)
 	}
 	if errors.Is(cause, consent.ErrPrivacyBudgets) {
@@ -157,4 +185,9 @@ func (s *studyState) checkMemberCount() error {
 		return fmt.Errorf("%w: %d of %d, and a version of study %s needs %d", ErrTooFewDevices, count, len(s.members), s.GetName(), minimum)
 	}
 	return nil
+}
+
+// CanPayQuery reports whether the compensation budget has one round left, which training reserves for an evaluation.
+func CanPayQuery(study *fedfencev1.Study) bool {
+	return consent.CanPay(study, study.GetTerms(), consent.ComputeMaxRoundCost(study.GetConfig(), study.GetTerms()))
 }

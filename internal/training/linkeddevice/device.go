@@ -26,6 +26,8 @@ type Config struct {
 	Device    *client.Device
 	// DataPath is a CSV file, which is read in each round. Empty selects synthetic ECG beats.
 	DataPath string
+	// HealthData, unless nil, replaces the CSV file.
+	HealthData *HealthData
 	// Report receives one line of progress at a time.
 	Report func(message string)
 }
@@ -36,8 +38,10 @@ func NewParticipant(config Config) (*client.Participant[struct{}], error) {
 		return nil, fmt.Errorf("read data file: %w", err)
 	}
 	participant := &client.Participant[struct{}]{
-		Patient: config.Patient.Patient, Device: config.Device, AllStudies: true, IsEligible: config.hasEligibleRecord, OnOutcome: config.reportOutcome,
-		CheckRound: checkBuiltInModel,
+		Patient: config.Patient.Patient, Device: config.Device, AllStudies: true, OnOutcome: config.reportOutcome,
+		// The decision holds for the whole grant, so it waits for a running import.
+		IsEligible: func(terms *protocol.Terms) (bool, error) { return config.hasEligibleRecord(terms, false) },
+		CheckStudy: config.checkStudy, CheckRound: checkBuiltInModel,
 		OnMandate: func(mandate client.Mandate) {
 			config.Report(fmt.Sprintf("study %d: received a mandate", mandate.Grant.Study))
 		},
@@ -49,7 +53,7 @@ func NewParticipant(config Config) (*client.Participant[struct{}], error) {
 func checkBuiltInModel(selection *client.Selection) error {
 	metadata, err := selection.ParseModelMetadata()
 	if err == nil {
-		_, err = train.DecodeSpec(metadata)
+		err = train.MaxLimits.CheckModel(metadata)
 	}
 	return err
 }
@@ -75,7 +79,19 @@ func FormatOutcome(outcome client.Outcome, err error) string {
 	return fmt.Sprintf("study %d: %s accepted in round %d", outcome.Study, cmp.Or(query.FormatKind(outcome.QueryKind), "update"), outcome.Round)
 }
 
-func (c Config) hasEligibleRecord(terms *protocol.Terms) (bool, error) {
+// checkStudy fails for a graph above the limits, and while the file is unreadable or lacks a signed column, such as during a new export.
+func (c Config) checkStudy(_ uint32, terms *protocol.Terms) error {
+	if err := train.MaxLimits.CheckGraph(terms.ModelGraph); err != nil {
+		return client.MarkAppTooOld(err)
+	}
+	_, err := c.hasEligibleRecord(terms, true)
+	return err
+}
+
+func (c Config) hasEligibleRecord(terms *protocol.Terms, acceptsPreviousImport bool) (bool, error) {
+	if c.HealthData != nil {
+		return c.HealthData.hasEligibleRow(terms, acceptsPreviousImport)
+	}
 	if c.DataPath != "" {
 		return csvfile.HasEligibleRow(c.DataPath, terms)
 	}
@@ -86,6 +102,13 @@ func (c Config) hasEligibleRecord(terms *protocol.Terms) (bool, error) {
 }
 
 func (c Config) loadTable(spec *train.Spec, task *train.Task) (*train.Table, error) {
+	if c.HealthData != nil {
+		table, err := c.HealthData.readTable(task.Terms, true)
+		if err != nil {
+			return nil, err
+		}
+		return spec.LoadRecords(table.Columns, table.Rows, task.Criteria)
+	}
 	if c.DataPath != "" {
 		for _, columns := range task.Columns {
 			if len(columns) > 0 {

@@ -33,7 +33,7 @@ func TestAmendmentCarriesTheConfiguration(t *testing.T) {
 		{"model:", "server_optimizer: fedavg\nmodel:", func(c *config) { c.FedAdam = nil }},
 		{"model:", "compensation_budget: 50_000_000_000\nmodel:", func(c *config) { c.CompensationBudget = 5e10 }},
 		// The default learning rate of a private study is proportional to the clip norm.
-		{"clip_norm: 0.5", "clip_norm: 0.6", func(c *config) { c.ClipNorm, c.DeviceLearningRate = 0.6, 0.252 }},
+		{"clip_norm: 0.5", "clip_norm: 0.6", func(c *config) { c.ClipNorm, c.DeviceLearningRate = 0.6, 0.216 }},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(builtIn, test.original, test.replacement, 1)), 0o600))
 		file, err := studyfile.LoadFile(path)
@@ -87,13 +87,19 @@ func TestAmendmentKeepsTheMeaningOfAnUnchangedCriterion(t *testing.T) {
 	}
 }
 
-func TestAmendmentQuotesOnlyAChangedOrDeclaredCode(t *testing.T) {
+func TestAmendmentKeepsFormat1UntilACriterionChanges(t *testing.T) {
 	signed := loadTerms(t)
 	signed.Criteria = []protocol.Criterion{{Column: "dose", Operator: "=", Value: "2.5", IsNumeric: true}}
 	require.Equal(t, signed, amendTerms(t, signed, "eligibility: [dose = 2.5]"))
+	released := loadTerms(t)
+	released.Criteria = []protocol.Criterion{
+		{Column: "dx", Operator: "=", Value: `"345.10"`}, {Column: "hour", Operator: "=", Value: "6.0", IsNumeric: true},
+		{Column: "site", Operator: "!=", Value: "1"}, protocol.NewCodeCriterion("site"),
+	}
+	require.Equal(t, released, amendTerms(t, released, "eligibility: [site != 1, hour = 6, dx = 345.10]"))
 	for _, criteria := range []string{"[dose = 2.6]", "[dose = 2.5, dose != ∅]"} {
 		exact := amendTerms(t, signed, "eligibility: "+criteria)
-		require.Contains(t, exact.Criteria[len(exact.Criteria)-1].Value, `"`, criteria)
+		require.Equal(t, "text", exact.Criteria[0].Declaration.Type, criteria)
 		require.Equal(t, exact, amendTerms(t, exact, "eligibility: "+criteria))
 	}
 }

@@ -25,6 +25,13 @@ type amendedStudy struct {
 	terms               *protocol.Terms
 }
 
+// getSpec returns the zero value unless the study has a valid built-in model.
+func (a *amendedStudy) getSpec() *train.Spec {
+	metadata, _ := tensor.ReadMetadata(a.initialModel)
+	spec, _ := train.DecodeSpec(metadata)
+	return cmp.Or(spec, new(train.Spec))
+}
+
 // builder chooses the defaults that depend on other keys.
 type builder struct {
 	*definition
@@ -47,11 +54,15 @@ func (b *builder) chooseMinContributorCount() uint32 {
 		return max(b.amended.minContributorCount, protocol.DefaultMinContributorCount)
 	}
 	plan := privacy.Plan{Charge: b.privacy.Charge, ParameterCount: b.model.CountTrainedValues(), CohortSize: uint32(b.CohortSize)}
-	return max(plan.ComputeMinContributorCount(), protocol.DefaultMinContributorCount)
+	count := plan.ComputeMinContributorCount()
+	if len(b.Terms.Eligibility) > 0 {
+		count = min(count, plan.CohortSize/3) // Twice this count must remain after dropout.
+	}
+	return max(count, protocol.DefaultMinContributorCount)
 }
 
-// chooseVersionLimit defaults to a limit under which training cannot spend the contribution that an evaluation needs.
-func (b *builder) chooseVersionLimit() uint64 {
+// planVersionCount defaults to a count under which training cannot spend the contributions that queries need.
+func (b *builder) planVersionCount() uint64 {
 	switch {
 	case b.Schedule.VersionLimit != nil:
 		return uint64(*b.Schedule.VersionLimit)
@@ -59,7 +70,52 @@ func (b *builder) chooseVersionLimit() uint64 {
 		return 0
 	}
 	// A limit of 0 would be none. With one contribution each, only the patients outside the first cohort can evaluate.
-	return max(1, b.privacy.Budget/b.privacy.Charge-1)
+	contributionCount := b.privacy.Budget / b.privacy.Charge
+	return max(1, contributionCount-b.countReservedQueries(contributionCount))
+}
+
+// chooseVersionLimit lowers a default planVersionCount, so that training also leaves the compensation of those queries.
+// The optimizer's schedule stays that of the whole plan, which an amendment of the compensation budget completes.
+func (b *builder) chooseVersionLimit() uint64 {
+	limit := b.planVersionCount()
+	cost := consent.GetMaxContributorCount(&fedfencev1.RoundConfig{CohortSize: uint32(b.CohortSize)}) * uint64(b.Terms.Compensation)
+	if cost == 0 || limit == 0 || b.Schedule.VersionLimit != nil {
+		return limit
+	}
+	var approved *fedfencev1.RoundConfig
+	if b.amended != nil {
+		approved = b.amended.config
+	}
+	paidCount := cmp.Or(uint64(b.CompensationBudget), approved.GetCompensationBudget(), consent.DefaultCompensationBudget) / cost
+	// The ledger itself reserves one round. An amendment does not shorten the training for the others.
+	if reservedCount := b.countReservedQueries(paidCount); reservedCount > 1 {
+		return min(limit, max(paidCount-reservedCount, approved.GetVersionLimit()))
+	}
+	return limit
+}
+
+// countReservedQueries returns at least 1, for an evaluation, and otherwise at most a quarter of the roundCount that a budget allows.
+func (b *builder) countReservedQueries(roundCount uint64) uint64 {
+	// A paper has statistics, coefficients, an evaluation, and subgroups or curves. The AUC of a rare outcome takes further rounds.
+	const paperQueryCount, rankingRoundCount = 4, 4
+	// minResolution is a cohort of 400 at the default budget. In a smaller one, those queries would show little but noise.
+	const minResolution = 49
+	count := uint64(paperQueryCount)
+	switch {
+	case b.amended != nil && b.amended.reservesOneQuery():
+		return 1
+	case b.spec == nil || b.spec.Preset != "" || float64(b.CohortSize) < minResolution*privacy.ComputeNoiseDeviation(b.privacy.Charge):
+		return 1
+	case len(b.spec.Classes) == 2:
+		count += rankingRoundCount
+	}
+	return max(1, min(count, roundCount/4))
+}
+
+// reservesOneQuery reports whether the study has the version limit that earlier releases chose. An amendment does not shorten its training.
+func (a *amendedStudy) reservesOneQuery() bool {
+	signed := a.terms.Privacy
+	return signed.IsPrivate() && a.config.GetVersionLimit() >= signed.Budget/signed.Charge-1
 }
 
 // reservesQueryCost is false if the budget pays too few rounds to spare one.
@@ -71,13 +127,17 @@ func (b *builder) reservesQueryCost(config *fedfencev1.RoundConfig, terms *fedfe
 	return cost > 0 && cmp.Or(config.GetCompensationBudget(), consent.DefaultCompensationBudget)/cost > 2
 }
 
+func (b *builder) newPrivatePlan() train.PrivatePlan {
+	maxContributions := b.privacy.Budget / b.privacy.Charge
+	return train.PrivatePlan{
+		Spec: b.spec, ClipNorm: b.getClipNorm(), Charge: b.privacy.Charge, CohortSize: uint32(b.CohortSize),
+		VersionCount: uint32(min(cmp.Or(b.planVersionCount(), maxContributions), maxContributions)),
+	}
+}
+
 // addTrainingDefaults completes the request for a private study of a built-in architecture.
 func (b *builder) addTrainingDefaults(request *fedfencev1.CreateStudyRequest) (err error) {
-	maxContributions := b.privacy.Budget / b.privacy.Charge
-	plan := train.PrivatePlan{
-		Spec: b.spec, ClipNorm: b.getClipNorm(), Charge: b.privacy.Charge, CohortSize: uint32(b.CohortSize),
-		VersionCount: uint32(min(cmp.Or(b.chooseVersionLimit(), maxContributions), maxContributions)),
-	}
+	plan := b.newPrivatePlan()
 	request.Config.FedAdam = plan.NewFedAdam()
 	learningRate, assumesScales := plan.ComputeLearningRate(), b.Model.SampleData == "" && b.Model.Ranges != nil
 	if b.amended != nil {
@@ -89,9 +149,35 @@ func (b *builder) addTrainingDefaults(request *fedfencev1.CreateStudyRequest) (e
 		}
 	}
 	if err == nil && b.isBuiltIn() && b.Model.LearningRate == 0 {
-		b.spec.LearningRate = learningRate
-		request.InitialModel, err = b.spec.BuildModel(b.Model.Seed)
+		b.spec.LearningRate, b.spec.MaxInputNorm = learningRate, plan.ComputeMaxInputNorm()
+		request.InitialModel, err = b.spec.EncodeModel(b.model.Parameters, b.model.Metadata)
 	}
+	return err
+}
+
+// addRowWeighting makes a built-in model weight all rows equally. An amendment keeps the study's weighting.
+func (b *builder) addRowWeighting(request *fedfencev1.CreateStudyRequest) (err error) {
+	config, weighsRowsEqually := request.GetConfig(), true
+	var scale *train.RowScale
+	switch {
+	case b.spec == nil:
+		return nil
+	case b.amended != nil:
+		if weighsRowsEqually, scale = b.amended.getSpec().WeighsRowsEqually, b.amended.getSpec().RowScale; weighsRowsEqually {
+			config.MaxWeight = b.getMaxWeight(max(b.amended.config.GetMaxWeight(), 1))
+		}
+	case b.spec.Preset != "":
+		weighsRowsEqually = false
+	case !b.privacy.IsPrivate():
+		config.MaxWeight = b.getMaxWeight(uint32(b.spec.BatchSize))
+	case config.GetFedAdam() == nil:
+		// FedAvg is the mean of the patients' models. Only FedAdam takes the same steps at any scale of the updates.
+		weighsRowsEqually = false
+	default:
+		learningRate := cmp.Or(config.GetDeviceLearningRate(), float64(b.spec.LearningRate))
+		scale = &train.RowScale{GradientBound: float32(config.GetClipNorm() / learningRate), Gain: float32(1 / config.GetFedAdam().GetLearningRate())}
+	}
+	request.InitialModel, err = train.SetRowWeighting(request.GetInitialModel(), weighsRowsEqually, scale)
 	return err
 }
 
@@ -107,4 +193,14 @@ func (b *builder) computeAmendedLearningRate() (float32, error) {
 		learningRate *= b.getClipNorm() / config.GetClipNorm()
 	}
 	return float32(learningRate), nil
+}
+
+// addFedAvgLearningRate completes the request for a study without privacy. An amendment keeps the lower default of earlier releases.
+func (b *builder) addFedAvgLearningRate(request *fedfencev1.CreateStudyRequest) (err error) {
+	if b.spec == nil || !b.isBuiltIn() || b.Model.LearningRate != 0 || b.amended != nil && b.amended.getSpec().LearningRate == b.spec.LearningRate {
+		return nil
+	}
+	b.spec.LearningRate = b.spec.ComputeFedAvgLearningRate()
+	request.InitialModel, err = b.spec.EncodeModel(b.model.Parameters, b.model.Metadata)
+	return err
 }

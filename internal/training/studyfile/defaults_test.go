@@ -70,9 +70,9 @@ func simulateStudy(t *testing.T, request *fedfencev1.CreateStudyRequest, patient
 		}
 		for i := 0; i < trainingCount && requested == nil; i++ {
 			data := map[string]train.FieldValues{"age": {"age": {float32(patients[i].age)}}, "death": {"death": {float32(patients[i].death)}}}
-			delta, _, err := spec.ComputeDelta(model.Parameters, data, rand.New(rand.NewPCG(0, 0)))
+			update, err := mustSucceed(spec.Compile()).ComputeUpdate(t.Context(), model.Parameters, data, rand.New(rand.NewPCG(0, 0)))
 			require.NoError(t, err)
-			payload, err := model.EncodeUpdateWithIndicator(delta, config.GetClipNorm())
+			payload, err := model.EncodeUpdateWithIndicator(update.Delta, config.GetClipNorm())
 			require.NoError(t, err)
 			payloads = append(payloads, payload)
 		}
@@ -153,4 +153,52 @@ func TestAmendmentKeepsTheDefaultsThatAStudyWasCreatedWith(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, created.GetConfig().String(), amendment.GetConfig().String())
 	require.Equal(t, created.GetTerms().GetDocument(), amendment.GetTerms().GetDocument())
+}
+
+func TestDefaultVersionLimitReservesTheQueriesOfAPaper(t *testing.T) {
+	for expected, replacements := range map[uint64][]string{
+		27: nil,
+		31: {"logistic, label: death > 0", "linear, label: pulse", "ranges: {", "ranges: {pulse: [40, 120], "},
+		34: {"2000", "300"},
+		9:  {"Test.", "Test., privacy: {max_contributions: 12}"},
+	} {
+		_, request := loadMortalityStudy(t, replacements...)
+		require.Equal(t, expected, request.GetConfig().GetVersionLimit(), replacements)
+	}
+}
+
+func TestDefaultVersionLimitReservesTheCompensationOfThoseQueries(t *testing.T) {
+	// A round pays up to 2,020 patients, so the default budget pays 49, 33, 16 and 7 rounds. The ledger reserves the last one.
+	for compensation, expected := range map[string]uint64{"10": 27, "15": 25, "30": 12, "70": 27} {
+		_, request := loadMortalityStudy(t, "compensation: 5", "compensation: "+compensation)
+		require.Equal(t, expected, request.GetConfig().GetVersionLimit(), compensation)
+	}
+}
+
+func TestAmendedCompensationBudgetOnlyRaisesTheVersionLimit(t *testing.T) {
+	path, created := loadMortalityStudy(t, "compensation: 5", "compensation: 30")
+	require.EqualValues(t, 27, created.GetConfig().GetFedAdam().GetDecayVersions())
+	for addition, expected := range map[string]uint64{"": 12, "compensation_budget: 3000000\n": 27, "compensation_budget: 800000\n": 12} {
+		require.NoError(t, os.WriteFile(path, []byte(addition+strings.Replace(mortalityStudy, "compensation: 5", "compensation: 30", 1)), 0o600))
+		file, err := studyfile.LoadFile(path)
+		require.NoError(t, err)
+		amendment, err := file.BuildAmendment(&fedfencev1.Study{Terms: created.GetTerms(), Config: created.GetConfig()}, created.GetInitialModel())
+		require.NoError(t, err)
+		require.Equal(t, expected, amendment.GetConfig().GetVersionLimit(), addition)
+	}
+}
+
+func TestAmendmentKeepsTheEarlierVersionLimitAndLearningRate(t *testing.T) {
+	withoutPrivacy := []string{"Test.}", "Test., privacy: none}\nclip_norm: 1"}
+	for _, test := range []struct{ common, earlier []string }{
+		{nil, nil}, {nil, []string{"5s}", "5s, version_limit: 34}"}},
+		{withoutPrivacy, nil}, {withoutPrivacy, []string{"holdout:", "learning_rate: 0.1, holdout:"}},
+	} {
+		path, _ := loadMortalityStudy(t, test.common...)
+		_, created := loadMortalityStudy(t, append(test.earlier, test.common...)...)
+		study := &fedfencev1.Study{Terms: created.GetTerms(), Config: created.GetConfig()}
+		amendment, err := mustSucceed(studyfile.LoadFile(path)).BuildAmendment(study, created.GetInitialModel())
+		require.NoError(t, err)
+		require.Equal(t, created.GetConfig().String(), amendment.GetConfig().String(), test)
+	}
 }

@@ -1,6 +1,7 @@
 package studyfile
 
 import (
+	"cmp"
 	"errors"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -11,11 +12,12 @@ type optimizer struct {
 	Name string `yaml:"server_optimizer"`
 	// The pointers tell an absent key from 0, which is a valid decay.
 	FedAdam *struct {
-		LearningRate  *float64     `yaml:"learning_rate"`
-		Beta1         *float64     `yaml:"beta1"`
-		Beta2         *float64     `yaml:"beta2"`
-		Tau           *float64     `yaml:"tau"`
-		DecayVersions *wholeNumber `yaml:"decay_versions"`
+		LearningRate   *float64     `yaml:"learning_rate"`
+		Beta1          *float64     `yaml:"beta1"`
+		Beta2          *float64     `yaml:"beta2"`
+		Tau            *float64     `yaml:"tau"`
+		DecayVersions  *wholeNumber `yaml:"decay_versions"`
+		DampsReversals *bool        `yaml:"damps_reversals"`
 	} `yaml:"fedadam"`
 }
 
@@ -38,6 +40,8 @@ func (o optimizer) buildFedAdam(defaults *fedfencev1.FedAdam) (*fedfencev1.FedAd
 			*target = *value
 		}
 	}
+	// The betas have another meaning in the default of a built-in model.
+	adam.DampsReversals = *cmp.Or(o.FedAdam.DampsReversals, new(adam.DampsReversals && o.FedAdam.Beta1 == nil && o.FedAdam.Beta2 == nil))
 	if o.FedAdam.DecayVersions != nil {
 		adam.DecayVersions = uint32(*o.FedAdam.DecayVersions)
 	}

@@ -23,14 +23,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	maxFileBytes     = 1 << 20
-	defaultMaxWeight = 1
-)
+const maxFileBytes = 1 << 20
 
 type definition struct {
 	Name     string          `yaml:"name"`
@@ -44,7 +42,7 @@ type definition struct {
 	CohortSize          wholeNumber  `yaml:"cohort_size"`
 	MinContributorCount *wholeNumber `yaml:"min_contributors"`
 	ClipNorm            *float64     `yaml:"clip_norm"`
-	MaxWeight           wholeNumber  `yaml:"max_weight"`
+	MaxWeight           *wholeNumber `yaml:"max_weight"`
 	MaxWeightShare      float64      `yaml:"max_weight_share"`
 	ReportsClipping     bool         `yaml:"reports_clipping"`
 	TargetClippedShare  float64      `yaml:"target_clipped_share"`
@@ -56,6 +54,9 @@ type definition struct {
 		Standardizes     *bool  `yaml:"standardize"`
 		train.Definition `yaml:",inline"`
 	} `yaml:"model"`
+
+	// samples is the result of resolveSamples.
+	samples protocol.SampleTable
 }
 
 // File is a parsed study file. Paths in it are relative to its directory.
@@ -70,9 +71,13 @@ func LoadFile(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := definition{MaxWeight: defaultMaxWeight, ReportsClipping: true}
+	return parseFile(path, data)
+}
+
+func parseFile(path string, data []byte) (_ *File, err error) {
+	d := definition{ReportsClipping: true}
 	if err = d.decodeYAML(data); err == nil {
-		err = d.validateParameters()
+		err = cmp.Or(d.validateParameters(), d.resolveSamples())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -122,7 +127,7 @@ var goTypeRewrites = []struct {
 	replacement string
 }{
 	{regexp.MustCompile(`field (.*) not found in type .*`), `unknown key "$1"`},
-	{regexp.MustCompile(`cannot unmarshal .* into (struct|map|studyfile\.).*`), "expected keys with values"},
+	{regexp.MustCompile(`cannot unmarshal .* into (struct|map|studyfile\.|graph\.|train\.Survival).*`), "expected keys with values"},
 	{regexp.MustCompile(`cannot unmarshal .* into \[\].*`), "expected a list, such as [a, b]"},
 	{regexp.MustCompile(`cannot unmarshal .* into (float|u?int).*`), "expected a number"},
 	{regexp.MustCompile(`cannot unmarshal .* into bool`), "expected true or false"},
@@ -177,10 +182,14 @@ func (d *definition) validateParameters() error {
 			minCount, protocol.DefaultMinContributorCount, d.CohortSize)
 	case !(d.getClipNorm() > 0) || math.IsInf(d.getClipNorm(), 0):
 		return fmt.Errorf("clip_norm is %v, expected a positive finite number", d.getClipNorm())
-	case d.MaxWeight == 0 || d.MaxWeight > math.MaxUint16:
-		return fmt.Errorf("max_weight is %d, expected 1 to %d", d.MaxWeight, math.MaxUint16)
+	case d.getMaxWeight(1) == 0 || d.getMaxWeight(1) > math.MaxUint16:
+		return fmt.Errorf("max_weight is %d, expected 1 to %d", *d.MaxWeight, math.MaxUint16)
 	}
 	return nil
+}
+
+func (d *definition) getMaxWeight(defaultWeight uint32) uint32 {
+	return uint32(*cmp.Or(d.MaxWeight, new(wholeNumber(defaultWeight))))
 }
 
 func (d *definition) getClipNorm() float64 {
@@ -205,53 +214,66 @@ func (f *File) buildRequest(amended *amendedStudy) (*fedfencev1.CreateStudyReque
 	if b.privacy, err = d.Terms.Privacy.buildPrivacy(signed.Privacy); err != nil {
 		return nil, fmt.Errorf("terms: privacy: %w", err)
 	}
-	terms, err := d.Terms.buildTerms(d.Title, b.chooseMinContributorCount(), b.privacy, b.spec, signed.Criteria)
+	terms, err := b.buildTerms(filepath.Dir(f.path), signed)
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
-	if err := b.checkSampleValues(filepath.Dir(f.path), signed.Criteria); err != nil {
-		return nil, err
-	}
 	config := &fedfencev1.RoundConfig{
 		DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: b.chooseVersionLimit(),
-		CohortSize: uint32(d.CohortSize), MinContributorCount: terms.GetMinContributorCount(), ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight),
+		CohortSize: uint32(d.CohortSize), MinContributorCount: terms.GetMinContributorCount(), ClipNorm: d.getClipNorm(), MaxWeight: d.getMaxWeight(1),
 		DeviceLearningRate: d.DeviceLearningRate, CompensationBudget: uint64(d.CompensationBudget),
 		MaxWeightShare: d.MaxWeightShare, TargetClippedShare: d.TargetClippedShare, ReportsClipping: d.ReportsClipping && b.privacy.IsPrivate(),
 	}
 	config.ReservesQueryCost = b.reservesQueryCost(config, terms)
 	request := &fedfencev1.CreateStudyRequest{Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: file, Terms: terms, Config: config}
-	if b.privacy.IsPrivate() && b.spec != nil {
+	switch {
+	case b.privacy.IsPrivate() && b.spec != nil:
 		err = b.addTrainingDefaults(request)
-	} else if d.ClipNorm == nil {
+	case d.ClipNorm == nil:
 		err = errors.New("clip_norm is missing: only a private study of a built-in model has a default")
+	default:
+		err = b.addFedAvgLearningRate(request)
 	}
 	if err == nil {
 		config.FedAdam, err = d.Optimizer.buildFedAdam(config.GetFedAdam())
+	}
+	if err == nil {
+		err = b.addRowWeighting(request)
+	}
+	// Devices download the declarations in every round. With optimizer state, a saved file has another hash in any case.
+	if err == nil && amended == nil && config.GetFedAdam() == nil {
+		request.InitialModel, err = train.EmbedDeclarations(terms, request.GetInitialModel())
 	}
 	return request, err
 }
 
 func (d *definition) isBuiltIn() bool { return !reflect.ValueOf(d.Model.Definition).IsZero() }
 
-func (d *definition) buildModel(directory string, amended *amendedStudy) ([]byte, error) {
-	switch path := d.Model.File; {
+func (d *definition) buildModel(directory string, amended *amendedStudy) (file []byte, err error) {
+	path, builtIn := d.Model.File, d.Model.Definition
+	switch {
 	case path == "" && !d.isBuiltIn() && amended != nil:
 		return amended.initialModel, nil
 	case path == "" && !d.isBuiltIn():
-		return nil, checkRequiredKeys(map[string]bool{"file or architecture": true})
-	case path == "":
-		builtIn := d.Model.Definition
-		if !d.Terms.Privacy.isNone {
-			builtIn = builtIn.AddPrivateDefaults()
+		return nil, checkRequiredKeys(map[string]bool{"file, architecture or layers": true})
+	case path != "":
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(directory, path)
 		}
-		return builtIn.BuildInitialModel(directory)
-	case d.isBuiltIn():
-		return nil, errors.New("file excludes the keys of a built-in architecture")
-	case filepath.IsAbs(path):
-		return readLimitedFile(path, tensor.MaxModelSize)
-	default:
-		return readLimitedFile(filepath.Join(directory, path), tensor.MaxModelSize)
+		if file, err = readLimitedFile(path, tensor.MaxModelSize); err != nil || !d.isBuiltIn() {
+			return file, err
+		}
+		if builtIn.Exported, err = tensor.ParseModel(file); err != nil || builtIn.Exported.Metadata[graph.MetadataKey] == "" {
+			return nil, cmp.Or(err, errors.New("file excludes the keys of a built-in architecture, unless it has a graph"))
+		}
 	}
+	if !d.Terms.Privacy.isNone {
+		builtIn = builtIn.AddPrivateDefaults()
+	}
+	if amended != nil {
+		builtIn.HasSmallInitialWeights = amended.getSpec().HasSmallInitialWeights
+	}
+	return builtIn.BuildInitialModel(directory)
 }
 
 // parseModel returns a model as the ledger stores it, without optimizer state. The Spec is nil unless the model has a built-in architecture.
@@ -265,7 +287,9 @@ func parseModel(file []byte) (*tensor.Model, *train.Spec, error) {
 		return nil, nil, err
 	}
 	spec, err := train.ParseSpec(model)
-	if errors.Is(err, train.ErrNoSpec) {
+	if errors.Is(err, train.ErrNoSpec) && model.Metadata[graph.MetadataKey] != "" {
+		return nil, nil, errors.New("its graph needs columns: add label with sample_data or ranges, or preset, under model")
+	} else if errors.Is(err, train.ErrNoSpec) {
 		return model, nil, nil
 	}
 	return model, spec, err

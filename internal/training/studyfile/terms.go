@@ -19,14 +19,16 @@ import (
 )
 
 type termsDefinition struct {
-	Purpose      string            `yaml:"purpose"`
-	Fields       fieldColumns      `yaml:"fields"`
-	Eligibility  []string          `yaml:"eligibility"`
-	Compensation wholeNumber       `yaml:"compensation"`
-	Currency     string            `yaml:"currency"`
-	Privacy      privacyDefinition `yaml:"privacy"`
-	Language     string            `yaml:"language"`
-	Text         textDefinition    `yaml:",inline"`
+	Purpose      string                  `yaml:"purpose"`
+	Fields       fieldColumns            `yaml:"fields"`
+	Eligibility  []string                `yaml:"eligibility"`
+	Columns      train.ColumnDefinitions `yaml:"columns"`
+	Samples      *samplesDefinition      `yaml:"samples"`
+	Compensation wholeNumber             `yaml:"compensation"`
+	Currency     string                  `yaml:"currency"`
+	Privacy      privacyDefinition       `yaml:"privacy"`
+	Language     string                  `yaml:"language"`
+	Text         textDefinition          `yaml:",inline"`
 	Translations map[string]struct {
 		Title string         `yaml:"title"`
 		Text  textDefinition `yaml:",inline"`
@@ -96,74 +98,38 @@ func (p privacyDefinition) buildPrivacy(signed protocol.Privacy) (amounts protoc
 	return amounts, err
 }
 
-// buildTerms takes the Spec of a built-in model, or nil, and the current criteria of an amended study.
-func (d termsDefinition) buildTerms(
-	title string, minContributorCount uint32, amounts protocol.Privacy, spec *train.Spec, signed []protocol.Criterion,
-) (_ *fedfencev1.Terms, err error) {
-	terms := &protocol.Terms{Purpose: d.Purpose, Compensation: uint64(d.Compensation), Currency: d.Currency, MinContributorCount: minContributorCount}
-	terms.Privacy = amounts
-	if terms.Fields, err = d.buildFields(spec); err != nil {
+// buildTerms takes the current terms of an amended study.
+func (b *builder) buildTerms(directory string, signed *protocol.Terms) (_ *fedfencev1.Terms, err error) {
+	d := b.Terms
+	terms := &protocol.Terms{
+		Purpose: d.Purpose, Compensation: uint64(d.Compensation), Currency: d.Currency, MinContributorCount: b.chooseMinContributorCount(), Privacy: b.privacy,
+		Samples: b.samples,
+	}
+	if terms.Fields, err = d.buildFields(b.spec); err != nil {
 		return nil, err
 	}
-	if terms.Criteria, err = d.buildCriteria(spec, signed); err != nil {
-		return nil, fmt.Errorf("eligibility: %w", err)
+	// An amendment keeps the signed figures, which another release may estimate differently.
+	if terms.ModelGraph = signed.ModelGraph; b.amended == nil && b.spec != nil {
+		terms.ModelGraph = b.spec.DescribeGraph()
 	}
-	if terms.Texts, err = d.buildTexts(title, terms); err != nil {
+	for _, text := range d.Eligibility {
+		criterion, err := protocol.ParseEligibilityCriterion(text)
+		if err != nil {
+			return nil, fmt.Errorf("eligibility: %w", err)
+		}
+		terms.Criteria = append(terms.Criteria, criterion)
+	}
+	if terms.Texts, err = d.buildTexts(b.Title, terms); err != nil {
 		return nil, err
+	}
+	if err := b.declareColumns(directory, terms, signed); err != nil {
+		return nil, err
+	}
+	if count := privacy.ComputeSufficientCount(terms.MinContributorCount); b.privacy.IsPrivate() && len(terms.Criteria) > 0 && count > uint32(b.CohortSize) {
+		return nil, fmt.Errorf("with eligibility criteria, a round needs up to twice min_contributors, which is %d: cohort_size is %d, expected at least %d",
+			terms.MinContributorCount, b.CohortSize, count)
 	}
 	return consent.EncodeTerms(1, terms)
-}
-
-func (d termsDefinition) buildCriteria(spec *train.Spec, signed []protocol.Criterion) (criteria []protocol.Criterion, err error) {
-	for _, text := range d.Eligibility {
-		criterion, err := protocol.ParseCriterion(text)
-		if err == nil && spec != nil && criterion != protocol.NewCodeCriterion(criterion.Column) {
-			err = spec.CheckCriterion(criterion)
-		}
-		if err != nil {
-			return nil, err
-		}
-		criteria = append(criteria, criterion)
-	}
-	// A criterion that patients signed as a comparison of numbers keeps that meaning, unless its column is declared to hold codes.
-	isSignedAsNumeric := func(criterion protocol.Criterion) bool {
-		criterion.IsNumeric = true
-		return slices.Contains(signed, criterion)
-	}
-	for _, criterion := range criteria {
-		codes := protocol.NewCodeCriterion(criterion.Column)
-		if criterion.Operator == "!=" && criterion.MayBeCode() && !isSignedAsNumeric(criterion) && (spec == nil || !spec.ReadsNumbers(criterion.Column)) && !slices.Contains(criteria, codes) {
-			criteria = append(criteria, codes)
-		}
-	}
-	for i, criterion := range criteria {
-		switch declaresCodes := slices.Contains(criteria, protocol.NewCodeCriterion(criterion.Column)); {
-		case !declaresCodes && (isSignedAsNumeric(criterion) || slices.Contains(signed, criterion)):
-		case criterion.Operator != "=" || !cells.IsPlainInteger(criterion.Value):
-			criteria[i] = criterion.QuoteCode()
-		case declaresCodes || spec != nil && spec.HasOtherSpelling(criterion):
-			criteria[i].Value = `"` + criterion.Value + `"`
-		case spec != nil && spec.ReadsNumbers(criterion.Column) && !slices.Contains(spec.MissingValues[criterion.Column], criterion.Value):
-			// Devices of every release compare 6.0 by value, also when they decide on eligibility without the model.
-			criteria[i].Value += ".0"
-		}
-	}
-	return criteria, nil
-}
-
-// checkSampleValues compares a new label and the criteria that are not among signed with the model's sample.
-func (b *builder) checkSampleValues(directory string, signed []protocol.Criterion) (err error) {
-	model := b.Model.Definition
-	if b.amended == nil && b.spec != nil && b.spec.LabelThreshold != nil {
-		err = model.CheckSampleValue(directory, b.spec, *b.spec.LabelThreshold)
-	}
-	for _, text := range b.Terms.Eligibility {
-		criterion, _ := protocol.ParseCriterion(text) // buildCriteria has reported any error.
-		if !slices.ContainsFunc(signed, func(c protocol.Criterion) bool { return c.String() == criterion.String() }) {
-			err = cmp.Or(err, model.CheckSampleValue(directory, b.spec, criterion))
-		}
-	}
-	return err
 }
 
 // buildFields gives a field without columns those that spec reads, or else one with the field's name.

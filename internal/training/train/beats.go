@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+
+	"github.com/vuong-health-commons/fedfence/model/graph"
 )
 
 // PresetBeats reads tables with one row per heartbeat: its AAMI class, three RR
@@ -52,12 +54,22 @@ func describeBeats(spec *Spec) {
 	}
 }
 
-// transformIntervals replaces the RR intervals that begin inputs with bounded
+// listBeatLayers replaces the RR intervals that begin a row with bounded
 // logarithms, relative to the local mean. It uses no statistics of a data set.
-func transformIntervals(inputs []float32) {
-	previous, next, mean := float64(inputs[0]), float64(inputs[1]), float64(inputs[2])
-	for i, value := range [intervalCount]float64{4 * math.Log(previous/mean), 4 * math.Log(next/mean), math.Log(mean)} {
-		inputs[i] = float32(max(-4, min(value, 4)))
+func listBeatLayers() []graph.Layer {
+	const bound, ratioFactor = 4, 4
+	input := []string{graph.InputName}
+	return []graph.Layer{
+		{Type: "slice", Name: "neighbors", End: 2},
+		{Type: "slice", Name: "mean", Inputs: input, Start: 2, End: intervalCount},
+		{Type: "log", Name: "log_mean"},
+		{Type: "divide", Inputs: []string{"neighbors", "mean"}},
+		{Type: "log"},
+		{Type: "affine", Name: "log_ratios", Factor: new(float32(ratioFactor))},
+		{Type: "concatenate", Inputs: []string{"log_ratios", "log_mean"}},
+		{Type: "clamp", Name: "intervals", Min: new(float32(-bound)), Max: new(float32(bound))},
+		{Type: "slice", Name: "samples", Inputs: input, Start: intervalCount},
+		{Type: "concatenate", Inputs: []string{"intervals", "samples"}},
 	}
 }
 

@@ -3,13 +3,10 @@ package train
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
 )
@@ -19,8 +16,6 @@ const (
 	// maxInferredClassCount is the most distinct integers that count as classes when no task is given.
 	maxInferredClassCount = 10
 )
-
-var markupPattern = regexp.MustCompile(`</?[a-z]+>|&[a-z]+;`)
 
 // normalizeClasses returns values as a sorted set. Among whole numbers 1.0 becomes 1,
 // unless that would merge codes such as 250.0 and 250.00.
@@ -59,18 +54,14 @@ func (d Definition) listClasses(label distinctValues) ([]string, error) {
 	}
 	hasNumber := slices.ContainsFunc(classes, cells.IsNumber)
 	for _, class := range classes {
-		if hasNumber && lacksDigit(class) || cells.IsUnknown(class) || isMissingCode(class) {
+		if hasNumber && lacksDigit(class) || cells.IsUnknown(class) || isConventionalCode(class) {
 			return nil, fmt.Errorf("line %d: the label %.40q may be a class or a missing value: list it under missing_values, or list all values under classes", label.findFirstLine(class), class)
 		}
 	}
 	return classes, label.checkSpellings("classes")
 }
 
-func lacksDigit(value string) bool { return !strings.ContainsAny(value, "0123456789") }
-
-func foldSpelling(class string) string {
-	return strings.Trim(strings.ToLower(norm.NFKC.String(markupPattern.ReplaceAllString(class, ""))), ".*_ ")
-}
+func lacksDigit(value string) bool { return !cells.HasDigit(value) }
 
 // checkSpellings rejects classes such as "High" and "high." that may be one class.
 // They are not merged, because the genotypes AA and Aa are two.
@@ -80,7 +71,7 @@ func (v distinctValues) checkSpellings(listKey string) error {
 		if strings.ContainsFunc(class, unicode.IsControl) {
 			return fmt.Errorf("line %d: column %q: %.40q has a control character: remove it, or list all values under %s", v.findFirstLine(class), v.column, class, listKey)
 		}
-		key := foldSpelling(class)
+		key := cells.FoldSpelling(class)
 		if other, ok := spellings[key]; ok {
 			return fmt.Errorf("line %d: column %q: %.40q resembles %.40q on line %d: use one spelling, or list all values under %s",
 				v.findFirstLine(class), v.column, class, other, v.findFirstLine(other), listKey)

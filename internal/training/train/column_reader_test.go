@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -81,7 +80,7 @@ func TestUnknownLabelIsNeitherTrueNorFalse(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, labels)
 	}
-	for label, cell := range map[string]string{"relapse = Yes": "Pending", "relapse = Y": "Yes", "relapse = Early": "early", "relapse = 1": "999"} {
+	for label, cell := range map[string]string{"relapse = Yes": "Pending", "relapse = Y": "Yes", "relapse = Early": "early", "relapse = 1": "01"} {
 		_, err := loadLabels(label, "1,"+cell+"\n")
 		require.ErrorContains(t, err, `line 2: column "relapse": "`+cell+`"`, label)
 	}
@@ -104,27 +103,16 @@ func TestComparisonsThatCannotMatchAreRefused(t *testing.T) {
 	}.BuildSpec("")
 	require.NoError(t, err)
 	for text, isValid := range map[string]bool{
-		"dx = 250.0": true, "dx = 250": false, "dx = 345.10": false, "sex != UNK": true, "sex != Female": false, "y = 1": true, "y = 1.5": false, "y != 1.0": false, "y != true": false, "y != UNK": true,
+		"dx = 250.0": true, "dx = 250": true, "dx = 345.10": false, "sex != UNK": true, "sex != Female": false, "y = 1": true, "y = 1.5": true, "y = 999": false, "sex > 1": false, "y != true": false, "y != UNK": true,
 	} {
 		criterion, err := protocol.ParseCriterion(text)
 		require.NoError(t, err)
-		require.Equal(t, isValid, spec.CheckCriterion(criterion) == nil, text)
+		_, err = Definition{}.InferColumns("", spec, &protocol.Terms{Criteria: []protocol.Criterion{criterion}}, nil)
+		require.Equal(t, isValid, err == nil, "%s: %v", text, err)
 	}
 	require.NoError(t, spec.CheckCategories("y", []string{"0", "1.5"}))
 	require.ErrorContains(t, spec.CheckCategories("y", []string{"1882", "01882"}), `cannot count the code "01882"`)
 	require.ErrorContains(t, spec.CheckCategories("sex", []string{"F", "m"}), `"m" is not one of`)
-}
-
-func TestEligibilityUsesTheFileOrEitherReading(t *testing.T) {
-	terms := &protocol.Terms{
-		Fields:   []protocol.Field{{Name: "activity", Columns: []string{"Steps", "km"}}},
-		Criteria: []protocol.Criterion{{Column: "Steps", Operator: ">=", Value: "100"}},
-	}
-	for rows, expected := range map[string]bool{"12,400;9": true, "12,400;9,5": false, "12,400;9\n0,5;1": false, "99;1": false} {
-		isEligible, err := csvfile.HasEligibleRow(writeFile(t, "Steps;km\n"+rows), terms)
-		require.NoError(t, err)
-		require.Equal(t, expected, isEligible, rows)
-	}
 }
 
 func TestInequalityExcludesItsValueWithADecimalComma(t *testing.T) {
@@ -152,10 +140,10 @@ func TestEqualityComparesANumberByValue(t *testing.T) {
 	require.Equal(t, []string{"true", "false"}, labels)
 }
 
-func TestEqualityNeedsEvidenceForAnAmbiguousNumber(t *testing.T) {
+func TestEqualityRefusesANumberWhoseReadingsDisagree(t *testing.T) {
 	for _, c := range []struct{ value, rows, expected string }{
-		{"1000", "1.000;1\n500;1", ""}, {"1", "1.000;1\n500;1", ""}, {"1000", "1.000;1.234,5", "true"},
-		{"1", "1.000;1", "true"}, {"500", "1.000;1\n500;1", "false"}, {"250.001", "250.001;1\n401;1", "true"},
+		{"1000", "1.000;1\n500;1", ""}, {"1", "1.000;1\n500;1", ""}, {"1000", "1.000;1.234,5", ""},
+		{"1", "1.000;1", ""}, {"500", "1.000;1\n500;1", "false"}, {"250.001", "250.001;1\n401;1", "true"},
 	} {
 		definition, text := Definition{Label: "dose = " + c.value, Ranges: map[string][]float64{"x": {0, 2}}}, "dose;x\n"+c.rows
 		labels, labelErr := loadColumn(t, definition, text, "dose")
@@ -163,7 +151,7 @@ func TestEqualityNeedsEvidenceForAnAmbiguousNumber(t *testing.T) {
 		_, err := loadColumn(t, definition, "y;"+strings.ReplaceAll(text, "\n", "\n1;"), "x", "dose = "+c.value)
 		if c.expected == "" {
 			require.ErrorContains(t, labelErr, `line 2: column "dose": the separator`, c)
-			require.ErrorContains(t, err, `line 2: column "dose": the separator`, c)
+			require.Regexp(t, `line 2: eligibility criterion "dose = .*": the separator`, err, c)
 			continue
 		}
 		require.NoError(t, labelErr, c)
@@ -172,11 +160,11 @@ func TestEqualityNeedsEvidenceForAnAmbiguousNumber(t *testing.T) {
 	}
 }
 
-func TestMagnitudeDoesNotOverrideTheRangeOrTheIntegers(t *testing.T) {
+func TestAmbiguousNumberNeedsExactlyOnePlausibleReading(t *testing.T) {
 	for _, c := range []struct {
 		keys, rows string
 		isRefused  bool
-	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", false}} {
+	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", false}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", false}} {
 		spec, err := buildSampleSpec(t, "x,y\n2,0\n6,1\n", c.keys)
 		require.NoError(t, err)
 		_, err = spec.LoadFile(writeFile(t, "x;y\n"+c.rows))
@@ -187,23 +175,8 @@ func TestMagnitudeDoesNotOverrideTheRangeOrTheIntegers(t *testing.T) {
 	require.Equal(t, []string{"false", "true"}, labels)
 }
 
-func TestUndeclaredCodeIsRefusedOnlyFarOutsideAllOtherValues(t *testing.T) {
-	for _, c := range []struct {
-		maximum     float64
-		cell, other string
-		isRefused   bool
-	}{{60, "999", "24", true}, {60, "999.9", "24", true}, {60, "-999.9", "24", true}, {500, "999", "24", false}, {60, "999", "700", false}, {40, "99.9", "24", false}} {
-		_, err := loadColumn(t, Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {10, c.maximum}}}, "x,y\n"+c.cell+",999\n"+c.other+",0\n", "x")
-		if c.isRefused {
-			require.ErrorContains(t, err, `line 2: column "x": "`+c.cell, c)
-		} else {
-			require.NoError(t, err, c)
-		}
-	}
-}
-
 func TestCriterionOnTheColumnOfASignLabelNeedsEvidenceForTheSeparator(t *testing.T) {
 	definition := Definition{Label: "dose > 0", Ranges: map[string][]float64{"x": {0, 2}}}
 	_, err := loadColumn(t, definition, "x;dose\n1;0\n1;1,125\n1;7,125\n", "x", "dose > 5")
-	require.ErrorContains(t, err, `line 3: column "dose": the separator`)
+	require.ErrorContains(t, err, `line 3: eligibility criterion "dose > 5": the separator`)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
+	"github.com/vuong-health-commons/fedfence/model/graph"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -23,8 +25,12 @@ const (
 // Definition is a researcher's description of a built-in model. A zero value selects the default.
 type Definition struct {
 	// Architecture is mlp, linear, or logistic (a linear classifier).
-	Architecture string  `yaml:"architecture"`
-	HiddenSize   int     `yaml:"hidden_size"`
+	Architecture string `yaml:"architecture"`
+	HiddenSize   int    `yaml:"hidden_size"`
+	// Layers, or a model with a graph in Exported, replace Architecture.
+	Layers   []graph.Layer `yaml:"layers"`
+	Exported *tensor.Model `yaml:"-"`
+
 	LearningRate float32 `yaml:"learning_rate"`
 	BatchSize    int     `yaml:"batch_size"`
 	EpochCount   int     `yaml:"epochs"`
@@ -43,6 +49,12 @@ type Definition struct {
 	Columns []string `yaml:"columns"`
 	// Label is a column, or a comparison such as "num > 0", which has the classes false and true.
 	Label string `yaml:"label"`
+	// Survival makes Label the event of a time-to-event model.
+	Survival *Survival `yaml:"survival"`
+	// Inputs lists the features by name or pattern, in the order in which a graph reads them. By default it is that of the sample.
+	Inputs []string `yaml:"inputs"`
+	// RawInputs lists those that a graph reads without standardization, and a categorical one as the number of its category.
+	RawInputs []string `yaml:"raw_inputs"`
 	// Task is classification or regression. By default the label's values decide.
 	Task string `yaml:"task"`
 	// Classes lists the values of Label. By default they are those of the sample.
@@ -57,8 +69,14 @@ type Definition struct {
 	Ranges map[string][]float64 `yaml:"ranges"`
 	// MissingValues lists codes such as -999 or UNK, by column name or pattern.
 	MissingValues MissingValues `yaml:"missing_values"`
-	// DecimalSeparator is "." or ",", for all files. By default the numbers of each file determine it.
+	// DecimalSeparator is "." or ",", for all files. By default a number must have only one plausible reading.
 	DecimalSeparator string `yaml:"decimal_separator"`
+	// StatedColumns are the study file's terms.columns.
+	StatedColumns ColumnDefinitions `yaml:"-"`
+	// SegmentNames has the segment of each of its columns. By default they are one field of that name.
+	SegmentNames map[string]string `yaml:"-"`
+	// HasSmallInitialWeights becomes that of the Spec.
+	HasSmallInitialWeights bool `yaml:"-"`
 }
 
 // MissingValues maps column names or patterns to the codes of a missing value.
@@ -81,28 +99,52 @@ func (d Definition) BuildInitialModel(directory string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return spec.BuildModel(d.Seed)
+	if d.Exported == nil {
+		return spec.BuildModel(d.Seed)
+	}
+	parameters, err := spec.mustCompile().Program.ReadParameters(d.Exported)
+	if err != nil {
+		return nil, err
+	}
+	return spec.EncodeModel(parameters, nil)
 }
 
 // BuildSpec returns the Spec that BuildInitialModel stores in the model.
-func (d Definition) BuildSpec(directory string) (*Spec, error) {
-	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset, DecimalSeparator: d.DecimalSeparator}
-	spec.HoldoutShare = d.HoldoutShare
-	if err := validateDecimalSeparator(d.DecimalSeparator); err != nil {
+func (d Definition) BuildSpec(directory string) (_ *Spec, err error) {
+	spec := &Spec{Version: tableSpecVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset, DecimalSeparator: d.DecimalSeparator}
+	spec.HoldoutShare, spec.HasSmallInitialWeights = d.HoldoutShare, d.HasSmallInitialWeights
+	if err = cells.ValidateDecimalSeparator(d.DecimalSeparator); err != nil {
 		return nil, err
 	}
-	switch d.Architecture {
-	case "mlp":
+	switch {
+	case d.hasGraph() && (d.Architecture != "" || d.HiddenSize != 0 || d.Layers != nil && d.Exported != nil):
+		return nil, errors.New("only one of architecture, layers and file can describe the model")
+	case d.hasGraph():
+	case d.Inputs != nil || d.RawInputs != nil:
+		return nil, errors.New("inputs and raw_inputs need layers, or a file with a graph")
+	case d.Architecture == "mlp":
 		spec.HiddenSize = cmp.Or(d.HiddenSize, 128)
-	case "linear", "logistic":
+	case d.Architecture == "linear" || d.Architecture == "logistic":
 		if d.HiddenSize != 0 {
 			return nil, fmt.Errorf("hidden_size is %d, but the architecture %s has no hidden layer", d.HiddenSize, d.Architecture)
 		}
 	default:
 		return nil, fmt.Errorf("architecture is %q, expected mlp, linear or logistic", d.Architecture)
 	}
-	if err := d.describeData(spec, directory); err != nil {
+	if err = d.describeData(spec, directory); err != nil {
 		return nil, err
+	}
+	if d.Preset == "" {
+		err = d.arrangeFeatures(spec)
+	}
+	if err == nil && d.hasGraph() {
+		spec.Graph, err = d.buildGraph(spec)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.hasGraph() || d.Survival != nil {
+		spec.Version = graphSpecVersion
 	}
 	// The gradient of the squared error is unbounded, so regression takes smaller steps.
 	if len(spec.Classes) == 0 {
@@ -116,8 +158,8 @@ func (d Definition) BuildSpec(directory string) (*Spec, error) {
 func (d Definition) describeData(spec *Spec, directory string) error {
 	switch {
 	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil ||
-		d.Categories != nil || d.Ranges != nil || d.MissingValues != nil):
-		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories, ranges and missing_values")
+		d.Categories != nil || d.Ranges != nil || d.MissingValues != nil || d.Inputs != nil || d.RawInputs != nil || d.Survival != nil):
+		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories, ranges, missing_values, inputs, raw_inputs and survival")
 	case d.Preset != "":
 		describeBeats(spec)
 		return nil
@@ -129,7 +171,7 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 		return errors.New("the architecture logistic classifies: use linear for regression")
 	case d.Classes != nil && d.Task == taskRegression:
 		return errors.New("regression has no classes: remove classes or task")
-	case d.Architecture == "logistic" || d.Classes != nil:
+	case d.Architecture == "logistic" || d.Classes != nil || d.Survival != nil:
 		d.Task = taskClassification
 	}
 	if d.SampleData == "" {

@@ -1,16 +1,16 @@
 package train
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
-
-// evaluationBatchSize keeps a batch in the L1 cache, and BLAS on one goroutine.
-const evaluationBatchSize = 64
 
 // Metrics describe a model's predictions on a table.
 type Metrics struct {
@@ -38,16 +38,25 @@ func (m Metrics) ComputeSummary() (name string, value float64) {
 type Evaluator struct {
 	spec     *Spec
 	table    *Table
-	examples examples
+	network  *Network
+	examples graph.Examples
 }
 
-// NewEvaluator prepares the evaluation on a table, which must have every column of s.
-func (s *Spec) NewEvaluator(table *Table) *Evaluator {
+// NewEvaluator prepares the evaluation on a table, which must have every column of s. s must be valid.
+func (s *Spec) NewEvaluator(table *Table) *Evaluator { return s.mustCompile().newEvaluator(table) }
+
+func (n *Network) newEvaluator(table *Table) *Evaluator {
 	var columns [][]float32
-	for _, column := range s.listColumns() {
-		columns = append(columns, table.ReadField(column.Field)[column.Name])
+	valuesByField := map[string]FieldValues{}
+	for _, column := range n.spec.listColumns() {
+		if valuesByField[column.Field] == nil {
+			valuesByField[column.Field] = table.ReadField(column.Field)
+		}
+		columns = append(columns, valuesByField[column.Field][column.Name])
 	}
-	return &Evaluator{spec: s, table: table, examples: s.buildExamples(columns)}
+	e := &Evaluator{spec: n.spec, table: table, network: n}
+	e.examples, _ = e.network.buildExamples(context.Background(), columns) // Only the end of its context makes it fail.
+	return e
 }
 
 // EvaluateModel scores a version of the evaluator's study, whose standardization may differ from that of its Spec.
@@ -59,55 +68,57 @@ func (e *Evaluator) EvaluateModel(model *tensor.Model) (Metrics, error) {
 	if !slices.Equal(spec.listColumns(), e.spec.listColumns()) {
 		e = spec.NewEvaluator(e.table)
 	}
-	return e.EvaluateParameters(model.Parameters), nil
+	return e.evaluateParameters(context.Background(), model.Parameters)
 }
 
-// EvaluateParameters scores the parameters of a model that has the evaluator's Spec.
+// EvaluateParameters scores the parameters of a model that has the evaluator's Spec. It panics if their count differs.
 func (e *Evaluator) EvaluateParameters(parameters []float32) Metrics {
-	if len(e.spec.Classes) > 0 {
-		return e.evaluateClassifier(parameters)
+	metrics, err := e.evaluateParameters(context.Background(), parameters)
+	if err != nil {
+		panic(fmt.Sprint("evaluate parameters: ", err))
 	}
-	rowCount, squaredError := len(e.examples.targets), 0.0
-	e.forEachOutput(parameters, func(outputs []float32, target float32) {
-		squaredError += math.Pow(float64(e.spec.Label.Scale)*float64(outputs[0]-target), 2) / float64(rowCount)
-	})
-	scores := query.Scores{RecordCount: rowCount, Metrics: map[string]float64{query.MetricSquaredError: squaredError}}
-	return Metrics{RMSE: math.Sqrt(squaredError), Scores: scores}
+	return metrics
 }
 
-func (e *Evaluator) forEachOutput(parameters []float32, handle func(outputs []float32, target float32)) {
-	network, rowCount := e.spec.newNetwork(parameters, evaluationBatchSize), len(e.examples.targets)
-	for start := 0; start < rowCount; start += evaluationBatchSize {
-		outputs := network.computeOutputs(sliceRows(e.examples.inputs, start, min(start+evaluationBatchSize, rowCount)))
-		for row := range outputs.Rows {
-			handle(getRow(outputs, row), e.examples.targets[start+row])
-		}
+func (e *Evaluator) evaluateParameters(ctx context.Context, parameters []float32) (Metrics, error) {
+	program, targets := e.network.Program, e.examples.Targets
+	outputs, err := program.ComputeOutputs(ctx, parameters[:min(len(parameters), program.ParameterCount)], e.examples.Inputs)
+	switch {
+	case err != nil:
+		return Metrics{}, err
+	case e.spec.Survival != nil:
+		outputs, targets = listIntervalsAtRisk(outputs, targets, program.OutputSize)
+		return e.evaluateClassifier(outputs, targets, 1), nil
+	case len(e.spec.Classes) > 0:
+		return e.evaluateClassifier(outputs, targets, program.OutputSize), nil
 	}
+	squaredError := 0.0
+	for row, target := range targets {
+		squaredError += math.Pow(float64(e.spec.Label.Scale)*float64(outputs[row]-target), 2) / float64(len(targets))
+	}
+	scores := query.Scores{RecordCount: len(targets), Metrics: map[string]float64{query.MetricSquaredError: squaredError}}
+	return Metrics{RMSE: math.Sqrt(squaredError), Scores: scores}, nil
 }
 
-func (e *Evaluator) evaluateClassifier(parameters []float32) Metrics {
+func (e *Evaluator) evaluateClassifier(outputs, targets []float32, outputSize int) Metrics {
 	var predictions []float32
 	var details []query.Prediction
 	means := map[string]float64{}
 	confusion := map[[2]int]float64{}
-	rowShare := 1 / float64(len(e.examples.targets))
-	e.forEachOutput(parameters, func(outputs []float32, target float32) {
+	rowShare := 1 / float64(len(targets))
+	for row, target := range targets {
+		probabilities := graph.ComputeProbabilities(outputs[row*outputSize:][:outputSize])
 		// Index returns -1 if the logits have overflowed to NaN.
-		predicted := max(0, slices.Index(outputs, slices.Max(outputs)))
+		predicted := max(0, slices.Index(probabilities, slices.Max(probabilities)))
 		predictions = append(predictions, float32(predicted))
 		confusion[[2]int{int(target), predicted}]++
-		applySoftmax(outputs)
-		probabilities := make([]float64, len(outputs))
-		for i, output := range outputs {
-			probabilities[i] = float64(output)
-		}
 		details = append(details, query.Prediction{ActualClass: int(target), Probabilities: probabilities})
-		means[query.MetricLoss] -= rowShare * math.Log(float64(max(outputs[int(target)], math.SmallestNonzeroFloat32)))
-	})
+		means[query.MetricLoss] -= rowShare * math.Log(max(probabilities[int(target)], math.SmallestNonzeroFloat32))
+	}
 	for cell, count := range confusion {
 		means[query.FormatConfusionName(cell[0], cell[1])] = rowShare * count
 	}
-	metrics := scoreClasses(e.spec.Classes, e.examples.targets, predictions)
+	metrics := scoreClasses(e.spec.Classes, targets, predictions)
 	means[query.MetricAccuracy], metrics.Scores = metrics.Accuracy, query.Scores{RecordCount: len(predictions), Metrics: means, Predictions: details}
 	return metrics
 }

@@ -2,6 +2,7 @@ package train
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,10 +10,11 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// EvaluationPlan holds what decides how much detail an evaluation can resolve. journal/evaluation.md derives its rules.
+// EvaluationPlan holds what decides how much detail an evaluation can resolve. journal/decisions/evaluation.md derives its rules.
 type EvaluationPlan struct {
 	// Spec is nil unless the model is built in.
 	Spec *Spec
@@ -89,20 +91,22 @@ func (p EvaluationPlan) listEdges(parameters []float32) (edges []float64) {
 // needs no records. The predictions that should prove true have half of the weight, even for a rare outcome.
 func (s *Spec) newQuantileFunction(parameters []float32) func(share float64) float64 {
 	const rowCount = 1000
-	inputs, random := newMatrix(rowCount, len(s.Features)), rand.New(rand.NewPCG(0, 0))
-	for i := range inputs.Data {
-		inputs.Data[i] = float32(random.NormFloat64())
+	program, random := s.mustCompile().Program, rand.New(rand.NewPCG(0, 0))
+	inputs, predictionSize := make([]float32, rowCount*program.InputSize), program.OutputSize
+	for i := range inputs {
+		inputs[i] = float32(random.NormFloat64())
 	}
+	if s.Survival != nil {
+		predictionSize = 1
+	}
+	allOutputs, _ := program.ComputeOutputs(context.Background(), parameters[:program.ParameterCount], inputs) // A valid Spec has no error.
 	var probabilities, weights []float64
-	for outputs := range slices.Chunk(s.newNetwork(parameters, rowCount).computeOutputs(inputs).Data, len(s.Classes)) {
-		if applySoftmax(outputs); len(outputs) == 2 {
-			outputs = outputs[1:]
+	for outputs := range slices.Chunk(allOutputs, predictionSize) {
+		predicted := graph.ComputeProbabilities(outputs)
+		if len(predicted) == 2 {
+			predicted = predicted[1:]
 		}
-		for _, output := range outputs {
-			if output > 0 && output < 1 {
-				probabilities = append(probabilities, float64(output))
-			}
-		}
+		probabilities = append(probabilities, slices.DeleteFunc(predicted, func(value float64) bool { return !(value > 0 && float32(value) < 1) })...)
 	}
 	probabilities = append(probabilities, 0.5) // A diverged model has no others.
 	slices.Sort(probabilities)
@@ -116,10 +120,19 @@ func (s *Spec) newQuantileFunction(parameters []float32) func(share float64) flo
 // PredictMetrics returns the metrics, with their margins, of a typical model. Its loss is an eighth of the range.
 // If it classifies, it is calibrated and has an accuracy of 75%. Charge must be positive.
 func (p EvaluationPlan) PredictMetrics() ([]query.NamedEstimate, error) {
+	evaluation := p.NewEvaluation(nil)
+	report, err := evaluation.PredictReport(buildTypicalScores(evaluation), p.EstimatePatientCount(), privacy.ComputeNoiseDeviation(p.Charge))
+	if err != nil {
+		return nil, err
+	}
+	return report.Metrics, nil
+}
+
+func buildTypicalScores(evaluation *query.Evaluation) query.Scores {
 	const recordCount, levelCount = 200, 10
-	evaluation, scores := p.NewEvaluation(nil), query.Scores{RecordCount: recordCount, Metrics: map[string]float64{}}
+	scores := query.Scores{RecordCount: recordCount, Metrics: map[string]float64{}}
 	for _, metric := range evaluation.Metrics {
-		scores.Metrics[metric.Name] = metric.Max / 8
+		scores.Metrics[metric.Name] = metric.Min + (metric.Max-metric.Min)/8
 	}
 	for i := 0; i < recordCount && len(evaluation.Classes) > 1; i++ {
 		prediction, level := query.Prediction{Probabilities: make([]float64, len(evaluation.Classes))}, i%levelCount
@@ -130,9 +143,5 @@ func (p EvaluationPlan) PredictMetrics() ([]query.NamedEstimate, error) {
 		}
 		scores.Predictions = append(scores.Predictions, prediction)
 	}
-	report, err := evaluation.PredictReport(scores, p.EstimatePatientCount(), privacy.ComputeNoiseDeviation(p.Charge))
-	if err != nil {
-		return nil, err
-	}
-	return report.Metrics, nil
+	return scores
 }

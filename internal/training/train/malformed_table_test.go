@@ -101,7 +101,7 @@ func TestAmbiguousNumberFollowsOnlyTheMagnitudeOfItsOwnColumn(t *testing.T) {
 		_, err = spec.LoadFile(writeFile(t, text))
 		require.ErrorContains(t, err, `line 2: column "y": the separator`, text)
 	}
-	spec, err = buildSampleSpec(t, "x,y\n1,5.5\n2,8.5\n", "label: y < 7.5")
+	spec, err = buildSampleSpec(t, "x,y\n1,5.5\n2,8.5\n", "{label: y < 7.5, ranges: {y: [4, 14]}}")
 	require.NoError(t, err)
 	table, err := spec.LoadFile(writeFile(t, "x;y\n1;7,125\n"))
 	require.NoError(t, err)
@@ -113,7 +113,7 @@ func TestCodesOfAMeasurementAreComparedAsNumbers(t *testing.T) {
 		{"-99.9", ",", "-99,9", ""}, {"-99.9", ",", "-99.9", ""}, {"999.9", ".", "999.90", ""}, {"999.9", "", "999,90", ""},
 		{"-9999", ".", "-9,999", ""}, {"99", ".", "99,000", "99000"}, {"99", ",", "99.000", "99000"}, {"-999", "", "-999.000", ""},
 	} {
-		definition := Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {0, 50}}, MissingValues: MissingValues{"x": {c.code}}, DecimalSeparator: c.separator}
+		definition := Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {0, 50_000}}, MissingValues: MissingValues{"x": {c.code}}, DecimalSeparator: c.separator}
 		values, err := loadColumn(t, definition, "x;y\n"+c.cell+";1\n", "x")
 		require.NoError(t, err, c)
 		require.Equal(t, []string{c.expected}, values, c)
@@ -125,26 +125,13 @@ func TestCodesOfAMeasurementAreComparedAsNumbers(t *testing.T) {
 func TestCategoryWithAThousandsSeparatorIsNotAnotherCategory(t *testing.T) {
 	definition := Definition{Label: "y > 0", Categories: map[string][]string{"dose": {"1", "500", "1000"}}}
 	_, err := loadColumn(t, definition, "dose;y\n1,000;1\n", "dose")
-	require.ErrorContains(t, err, `"1,000" may be "1000" or "1"`)
+	require.ErrorContains(t, err, `"1,000" may separate decimals or thousands`)
 	for separator, expected := range map[string]string{".": "1000", ",": "1"} {
 		definition.DecimalSeparator = separator
 		values, err := loadColumn(t, definition, "dose;y\n1,000;1\n", "dose")
 		require.NoError(t, err)
 		require.Equal(t, []string{expected}, values)
 	}
-}
-
-func TestUndeclaredNegativeCodeIsRefusedUnlessTheColumnHasSuchValues(t *testing.T) {
-	for minimum, isRefused := range map[float64]bool{100: true, -500: false} {
-		_, err := loadColumn(t, Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {minimum, 500}}}, "x,y\n200,1\n-99,1\n", "x")
-		require.Equal(t, isRefused, err != nil, "minimum %v: %v", minimum, err)
-	}
-	skewed, err := buildSampleSpec(t, "x,y\n0,0\n3000,1\n20000,1\n", "")
-	require.NoError(t, err)
-	_, err = skewed.LoadFile(writeFile(t, "x,y\n8000,1\n-9999,1\n9000,1\n"))
-	require.ErrorContains(t, err, `line 3: column "x": "-9999"`)
-	_, err = skewed.LoadFile(writeFile(t, "x,y\n-120,1\n-99,1\n"))
-	require.NoError(t, err)
 }
 
 func TestManyOrPaddedIdentifiersAreNoFeature(t *testing.T) {
@@ -163,4 +150,31 @@ func TestCodeOfAllColumnsMeetsNoCriterionOnAnUnreadColumn(t *testing.T) {
 	values, err := loadColumn(t, definition, "age,x,y\n10,1,1\n-999.0,2,1\n", "x", "age < 18")
 	require.NoError(t, err)
 	require.Equal(t, []string{"1"}, values)
+}
+
+func TestConventionalCodeIsMissingUnlessTheColumnExpectsIt(t *testing.T) {
+	for _, c := range []struct {
+		minimum, maximum float64
+		cell, expected   string
+	}{
+		{10, 60, "999", ""}, {10, 60, "999.9", ""}, {10, 60, "-999.9", ""}, {10, 200, "999", ""}, {100, 500, "-99", ""}, {0, 30000, "-9999", ""},
+		{10, 500, "999", "999"}, {10, 40, "99.9", "99.9"}, {-500, 500, "-99", "-99"}, {0, 5, "-2.6", "-2.6"},
+	} {
+		values, err := loadColumn(t, Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {c.minimum, c.maximum}}}, "x,y\n"+c.cell+",1\n", "x")
+		require.NoError(t, err, c)
+		require.Equal(t, []string{c.expected}, values, c)
+	}
+}
+
+func TestTitlesOfLaterSectionsAreSkippedAndTruncatedRowsAreNot(t *testing.T) {
+	definition := Definition{Label: "y > 0", Ranges: map[string][]float64{"x": {0, 9}}}
+	for _, titles := range [][2]string{{"Name\n---,Pump", "---,Sensor"}, {"March\nWard A", "April\nWard A"}, {"---,Pump,", "---,Sensor,"}} {
+		values, err := loadColumn(t, definition, titles[0]+"\nday,x,y\n1,2,1\n"+titles[1]+"\nday,x,y\n2,3,1\n", "x")
+		require.NoError(t, err, titles)
+		require.Equal(t, []string{"2", "3"}, values, titles)
+	}
+	for _, text := range []string{"---,Pump\nday,x,y\n1,2\nday,x,y\n2,3,1\n", "---,Pump\nday,x,y\n---,Pump\n2,3,1\n"} {
+		_, err := loadColumn(t, definition, text, "x")
+		require.ErrorContains(t, err, "line 3: row has 2 cells", text)
+	}
 }

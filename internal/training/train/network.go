@@ -1,168 +1,201 @@
 package train
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
-	"gonum.org/v1/gonum/blas"
-	"gonum.org/v1/gonum/blas/blas32"
-
+	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-type matrix = blas32.General
+// Network is a compiled Spec. It is safe for concurrent use.
+type Network struct {
+	// Preprocessing has no tensors. It maps a Table's value of each feature to the inputs of Program.
+	Preprocessing *graph.Program
+	// Program has all parameters of the model, except for a last one of Spec.RowScale.
+	Program *graph.Program
 
-func newMatrix(rowCount, columnCount int) matrix {
-	return matrix{Rows: rowCount, Cols: columnCount, Stride: columnCount, Data: make([]float32, rowCount*columnCount)}
+	spec *Spec
 }
 
-func getRow(m matrix, index int) []float32 { return m.Data[index*m.Stride:][:m.Cols] }
-
-func sliceRows(m matrix, start, end int) matrix {
-	m.Rows, m.Data = end-start, m.Data[start*m.Stride:end*m.Stride]
-	return m
-}
-
-// layerShape describes a fully connected layer.
-type layerShape struct {
-	name                  string
-	inputSize, outputSize int
-}
-
-// listLayerShapes returns the layers from input to output, which is also the order of their names.
-func (s *Spec) listLayerShapes() []layerShape {
-	outputSize := max(1, len(s.Classes))
-	if s.HiddenSize == 0 {
-		return []layerShape{{"output", len(s.Features), outputSize}}
+// Compile returns the graphs of s, which the caller must not modify afterwards.
+func (s *Spec) Compile() (*Network, error) {
+	described, err := s.buildGraph()
+	if err != nil {
+		return nil, err
 	}
-	return []layerShape{{"hidden", len(s.Features), s.HiddenSize}, {"output", s.HiddenSize, outputSize}}
+	n := &Network{spec: s}
+	if n.Program, err = graph.Compile(described); err != nil {
+		return nil, err
+	}
+	if n.Preprocessing, err = graph.Compile(s.buildPreprocessing()); err != nil {
+		return nil, fmt.Errorf("preprocessing: %w", err)
+	}
+	switch expected := s.countOutputs(); {
+	case n.Program.InputSize != n.Preprocessing.OutputSize:
+		return nil, fmt.Errorf("graph has %d inputs, but the columns give %d: %.40q", n.Program.InputSize, n.Preprocessing.OutputSize, listNames(s.listInputs()))
+	case n.Program.OutputSize != expected && (n.Program.OutputSize != 1 || expected != 2 || s.Survival != nil):
+		return nil, fmt.Errorf("last layer has %d outputs, expected %d for the %s", n.Program.OutputSize, expected, s.DescribeTask())
+	case !slices.ContainsFunc(n.Program.Tensors, func(t graph.Tensor) bool { return t.Kind == graph.KindWeight }):
+		return nil, errors.New("graph has no tensor that training changes")
+	case n.Program.Loss != s.getLoss():
+		return nil, fmt.Errorf("graph has the loss %q, expected %q for the %s", n.Program.Loss, s.getLoss(), s.DescribeTask())
+	}
+	return n, nil
 }
 
-// listTensors uses the names and shapes of PyTorch's nn.Linear.
-func (s *Spec) listTensors() []tensor.Tensor {
-	var tensors []tensor.Tensor
-	for _, shape := range s.listLayerShapes() {
-		tensors = append(tensors,
-			tensor.Tensor{Name: shape.name + ".bias", Shape: []uint64{uint64(shape.outputSize)}},
-			tensor.Tensor{Name: shape.name + ".weight", Shape: []uint64{uint64(shape.outputSize), uint64(shape.inputSize)}})
+// mustCompile is for the methods that require a valid Spec.
+func (s *Spec) mustCompile() *Network {
+	network, err := s.Compile()
+	if err != nil {
+		panic(fmt.Sprint("spec is invalid: ", err))
+	}
+	return network
+}
+
+func (s *Spec) countOutputs() int {
+	if s.Survival != nil {
+		return len(s.Survival.IntervalEnds)
+	}
+	return max(1, len(s.Classes))
+}
+
+func (s *Spec) getLoss() graph.Loss {
+	switch {
+	case s.Survival != nil:
+		return graph.Survival
+	case len(s.Classes) > 0:
+		return graph.CrossEntropy
+	}
+	return graph.SquaredError
+}
+
+// buildGraph returns s.Graph, or else the linear model or the MLP.
+func (s *Spec) buildGraph() (*graph.Graph, error) {
+	if s.Graph != "" {
+		return graph.ParseGraph(s.Graph)
+	}
+	var layers []graph.Layer
+	if s.HiddenSize > 0 {
+		layers = []graph.Layer{{Type: "dense", Name: "hidden", Size: s.HiddenSize}, {Type: "relu"}}
+	}
+	if s.Survival == nil {
+		layers = append(layers, graph.Layer{Type: "dense", Name: "output", Size: s.countOutputs()})
+	} else {
+		// The odds of an event are proportional in all intervals.
+		layers = append(layers, graph.Layer{Type: "dense", Name: "output", Size: 1},
+			graph.Layer{Type: "parameter", Name: "baseline", Shape: []int{s.countOutputs()}}, graph.Layer{Type: "add", Inputs: []string{"output", "baseline"}})
+	}
+	return &graph.Graph{Version: graph.FormatVersion, InputSize: len(s.listInputs()), Layers: layers, Loss: s.getLoss()}, nil
+}
+
+// listInputs returns the features, except for the time of Survival.
+func (s *Spec) listInputs() []Column {
+	if s.Survival != nil {
+		return s.Features[:len(s.Features)-1]
+	}
+	return s.Features
+}
+
+func (s *Spec) buildPreprocessing() *graph.Graph {
+	var layers []graph.Layer
+	if s.Preset == PresetBeats {
+		layers = listBeatLayers()
+	} else if s.Survival != nil {
+		layers = []graph.Layer{{Type: "slice", End: len(s.listInputs())}}
+	}
+	standardize := graph.Layer{Type: "standardize"}
+	for _, input := range s.listInputs() {
+		if input.IsRaw {
+			// A category's index becomes its number, which leaves 0 for a missing value.
+			input = Column{Mean: -float32(min(1, len(s.Categories[input.Name]))), Scale: 1}
+		}
+		standardize.Means, standardize.Scales = append(standardize.Means, input.Mean), append(standardize.Scales, input.Scale)
+		standardize.CategoryNumbers = append(standardize.CategoryNumbers, input.CategoryNumber)
+	}
+	return &graph.Graph{Version: graph.FormatVersion, InputSize: len(s.Features), Layers: append(layers, standardize)}
+}
+
+// listTensors returns those of a model file.
+func (n *Network) listTensors() (tensors []tensor.Tensor) {
+	for _, t := range n.Program.Tensors {
+		tensors = append(tensors, t.Tensor)
+	}
+	if n.spec.RowScale != nil {
+		tensors = append(tensors, tensor.Tensor{Name: rowScaleTensor, Shape: []uint64{1}})
 	}
 	return tensors
 }
 
-func (s *Spec) countParameters() (count int) {
-	for _, shape := range s.listLayerShapes() {
-		count += shape.outputSize * (1 + shape.inputSize)
+func (n *Network) countParameters() int {
+	if n.spec.RowScale != nil {
+		return n.Program.ParameterCount + 1
 	}
-	return count
+	return n.Program.ParameterCount
 }
 
-func (s *Spec) checkParameterCount(parameters []float32) error {
-	if len(parameters) != s.countParameters() {
-		return fmt.Errorf("model has %d parameters, expected %d", len(parameters), s.countParameters())
+func (n *Network) checkParameterCount(parameters []float32) error {
+	if len(parameters) != n.countParameters() {
+		return fmt.Errorf("model has %d parameters, expected %d", len(parameters), n.countParameters())
 	}
 	return nil
 }
 
-// layer aliases a part of a parameter vector.
-type layer struct {
-	biases  []float32
-	weights matrix
-}
-
-func (s *Spec) sliceLayers(parameters []float32) []layer {
-	var layers []layer
-	for _, shape := range s.listLayerShapes() {
-		end := shape.outputSize * (1 + shape.inputSize)
-		layers = append(layers, layer{
-			biases:  parameters[:shape.outputSize],
-			weights: matrix{Rows: shape.outputSize, Cols: shape.inputSize, Stride: shape.inputSize, Data: parameters[shape.outputSize:end]},
-		})
-		parameters = parameters[end:]
+// initializeParameters starts a linear model at zero, an MLP with He's initialization, and a Graph as PyTorch would.
+func (n *Network) initializeParameters(seed uint64) []float32 {
+	s, parameters := n.spec, make([]float32, n.countParameters())
+	if s.Graph != "" {
+		copy(parameters, n.Program.InitializeParameters(seed))
 	}
-	return layers
-}
-
-// network evaluates and trains layers in place, one batch at a time.
-type network struct {
-	layers       []layer
-	isClassifier bool
-	// outputs and gradients have a matrix per layer, with a row per example of the largest batch.
-	outputs, gradients []matrix
-}
-
-func (s *Spec) newNetwork(parameters []float32, maxRowCount int) *network {
-	n := &network{layers: s.sliceLayers(parameters), isClassifier: len(s.Classes) > 0}
-	for _, layer := range n.layers {
-		n.outputs = append(n.outputs, newMatrix(maxRowCount, len(layer.biases)))
-		n.gradients = append(n.gradients, newMatrix(maxRowCount, len(layer.biases)))
+	if s.HiddenSize == 0 {
+		return parameters
 	}
-	return n
-}
-
-// computeOutputs returns a row of logits, or one standardized prediction, per
-// row of inputs. The result is valid until the next call.
-func (n *network) computeOutputs(inputs matrix) matrix {
-	for i, layer := range n.layers {
-		outputs := sliceRows(n.outputs[i], 0, inputs.Rows)
-		for row := range outputs.Rows {
-			copy(getRow(outputs, row), layer.biases)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for index, smallFactor := range smallWeightFactors {
+		weight := n.Program.Tensors[2*index+1]
+		deviation := math.Sqrt(2 / float64(weight.Shape[1]))
+		if s.HasSmallInitialWeights {
+			deviation *= smallFactor
 		}
-		blas32.Gemm(blas.NoTrans, blas.Trans, 1, inputs, layer.weights, 1, outputs)
-		if i < len(n.layers)-1 {
-			for j, value := range outputs.Data {
-				outputs.Data[j] = max(value, 0)
+		for i := weight.Start; i < weight.End; i++ {
+			parameters[i] = float32(deviation * random.NormFloat64())
+		}
+	}
+	for i := 0; s.HasSmallInitialWeights && i < s.HiddenSize/unitsPerActiveUnit; i++ {
+		parameters[i] = 1
+	}
+	return parameters
+}
+
+// buildExamples takes the values of the features, followed by those of the label.
+func (n *Network) buildExamples(ctx context.Context, columns [][]float32) (examples graph.Examples, err error) {
+	s, labels := n.spec, columns[len(columns)-1]
+	values := make([]float32, 0, len(labels)*len(s.Features))
+	for row, label := range labels {
+		for _, column := range columns[:len(s.Features)] {
+			values = append(values, column[row])
+		}
+		switch {
+		case s.Survival != nil:
+			examples.Targets = s.Survival.appendTargets(examples.Targets, values[len(values)-1], label == 1)
+		case len(s.Classes) > 0:
+			examples.Targets = append(examples.Targets, label)
+		default:
+			examples.Targets = append(examples.Targets, (label-s.Label.Mean)/s.Label.Scale)
+		}
+	}
+	if examples.Inputs, err = n.Preprocessing.ComputeOutputs(ctx, nil, values); s.MaxInputNorm > 0 {
+		for inputs := range slices.Chunk(examples.Inputs, n.Program.InputSize) {
+			squaredNorm := 1.0
+			for _, value := range inputs {
+				squaredNorm += float64(value) * float64(value)
 			}
-		}
-		inputs = outputs
-	}
-	return inputs
-}
-
-// applyGradient takes one SGD step on the batch mean of the loss: the
-// cross-entropy for a classifier, and otherwise half the squared error.
-func (n *network) applyGradient(inputs matrix, targets []float32, learningRate float32) {
-	gradients := n.computeOutputs(inputs)
-	for row, target := range targets {
-		if gradient := getRow(gradients, row); n.isClassifier {
-			applySoftmax(gradient)
-			gradient[int(target)]--
-		} else {
-			gradient[0] -= target
+			examples.Weights = append(examples.Weights, min(1, s.MaxInputNorm/float32(math.Sqrt(squaredNorm))))
 		}
 	}
-	step := -learningRate / float32(inputs.Rows)
-	for i := len(n.layers) - 1; i > 0; i-- {
-		activations, propagated := sliceRows(n.outputs[i-1], 0, inputs.Rows), sliceRows(n.gradients[i-1], 0, inputs.Rows)
-		blas32.Gemm(blas.NoTrans, blas.NoTrans, 1, gradients, n.layers[i].weights, 0, propagated)
-		for j, activation := range activations.Data {
-			if activation == 0 {
-				propagated.Data[j] = 0
-			}
-		}
-		n.layers[i].updateWeights(activations, gradients, step)
-		gradients = propagated
-	}
-	n.layers[0].updateWeights(inputs, gradients, step)
-}
-
-func (l layer) updateWeights(inputs, gradients matrix, step float32) {
-	blas32.Gemm(blas.Trans, blas.NoTrans, step, gradients, inputs, 1, l.weights)
-	for row := range gradients.Rows {
-		for j, gradient := range getRow(gradients, row) {
-			l.biases[j] += step * gradient
-		}
-	}
-}
-
-func applySoftmax(logits []float32) {
-	var total float32
-	largest := slices.Max(logits)
-	for i, logit := range logits {
-		logits[i] = float32(math.Exp(float64(logit - largest)))
-		total += logits[i]
-	}
-	for i := range logits {
-		logits[i] /= total
-	}
+	return examples, err
 }

@@ -11,25 +11,40 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// The defaults of a built-in model in a private study. journal/private-defaults.md derives them.
+// The defaults of a built-in model in a private study. journal/decisions/private-defaults.md and journal/decisions/rare-outcomes.md derive them.
 const (
 	// PrivateClipNorm is the default clip norm. The other defaults train equally at any value.
 	PrivateClipNorm   = 0.03
 	privateHiddenSize = 16
+	// normalizedBatchSize bounds the memory of a graph with batch_norm, whose pass holds a whole batch.
+	normalizedBatchSize = 256
+	// unclippedGradientBound, in input norms, is a classifier's largest gradient of √2,
+	// with room for the clipping indicator and for a clip norm that adapts downward.
+	unclippedGradientBound = 1.65
 	// beatGradientBound clips nearly every update of PresetBeats. That finds more of the
 	// rare classes of beats, which are on few devices, at the cost of calibration.
 	beatGradientBound = 0.3
 	// minBeatDecayVersions keeps most of the rate for the first versions of a long study of PresetBeats.
 	// Without decay, its F1 drifts with the noise. See journal/bugs/long-private-run-loses-accuracy.md.
 	minBeatDecayVersions = 100
+	// minUnclippedSignalLevel is that of a cohort of about 330. Below it, the noise that clipping saves outweighs its bias.
+	minUnclippedSignalLevel = 3
+	// One in unitsPerActiveUnit hidden units starts with a bias of 1. Those units
+	// reach the intercept of a rare outcome, which the others would imitate with random functions of the inputs.
+	unitsPerActiveUnit = 4
 )
+
+// smallWeightFactors scale the initial weights of the hidden and the output layer. A private study has too few versions to unlearn larger ones.
+var smallWeightFactors = [...]float64{0.2, 0.3}
 
 // AddPrivateDefaults returns d with a small model, and with one step on all rows of a device.
 func (d Definition) AddPrivateDefaults() Definition {
 	if d.Architecture == "mlp" {
-		d.HiddenSize = cmp.Or(d.HiddenSize, privateHiddenSize)
+		d.HiddenSize, d.HasSmallInitialWeights = cmp.Or(d.HiddenSize, privateHiddenSize), d.Preset == ""
 	}
-	if d.BatchSize == 0 && d.EpochCount <= 1 {
+	if d.BatchSize == 0 && d.EpochCount <= 1 && d.hasBatchNorm() {
+		d.BatchSize = normalizedBatchSize
+	} else if d.BatchSize == 0 && d.EpochCount <= 1 {
 		d.BatchSize = maxBatchSize
 	}
 	return d
@@ -44,6 +59,8 @@ type PrivatePlan struct {
 	// VersionCount is the number of versions within which training must converge.
 	VersionCount uint32
 }
+
+func (s *Spec) isLinear() bool { return s.HiddenSize == 0 && s.Graph == "" }
 
 // countAveragedRounds is bounded, so that the rate stays moderate for any VersionCount.
 func (p PrivatePlan) countAveragedRounds() float64 { return float64(min(max(p.VersionCount, 10), 100)) }
@@ -61,7 +78,22 @@ func (p PrivatePlan) computeGradientBound() float64 {
 	if p.Spec.Preset == PresetBeats {
 		return beatGradientBound
 	}
+	if p.Spec.Graph != "" {
+		return p.computeSignalLevel() / 3 // RowScale raises it to the norms that occur.
+	}
+	if norm := p.ComputeMaxInputNorm(); norm > 0 {
+		return unclippedGradientBound * float64(norm)
+	}
 	return p.computeSignalLevel() / 3 * math.Sqrt(float64(1+len(p.Spec.Features)+p.Spec.HiddenSize))
+}
+
+// ComputeMaxInputNorm returns Spec.MaxInputNorm. In a large cohort, it bounds the gradient of a linear
+// classifier in place of clipping. Its weights do not depend on the label, so they do not bias the coefficients.
+func (p PrivatePlan) ComputeMaxInputNorm() float32 {
+	if p.Spec.Preset != "" || !p.Spec.isLinear() || len(p.Spec.Classes) == 0 || p.computeSignalLevel() < minUnclippedSignalLevel {
+		return 0
+	}
+	return float32(roundToDigits(math.Sqrt(float64(1+len(p.Spec.Features))), 3))
 }
 
 // ComputeLearningRate returns the devices' rate.
@@ -69,24 +101,32 @@ func (p PrivatePlan) ComputeLearningRate() float32 {
 	return float32(roundToDigits(p.ClipNorm/p.computeGradientBound()/float64(p.Spec.EpochCount), 2))
 }
 
+// computeMeanNoise returns the deviation of the noise in a version's mean update, in clip norms.
+func (p PrivatePlan) computeMeanNoise() float64 {
+	return privacy.ComputeNoiseDeviation(p.Charge) / float64(p.CohortSize)
+}
+
 // NewFedAdam returns the server optimizer. Its early steps are long, and its last ones average out the noise.
 func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
 	tau := roundToDigits(p.ClipNorm/300, 2)
 	if p.Spec.Preset == PresetBeats {
 		// A closer fit of the training beats finds fewer ventricular beats in other patients.
-		noiseRatio := privacy.Plan{Charge: p.Charge, ParameterCount: p.Spec.countParameters(), CohortSize: p.CohortSize}.ComputeNoiseRatio()
+		noiseRatio := privacy.Plan{Charge: p.Charge, ParameterCount: p.Spec.mustCompile().countParameters(), CohortSize: p.CohortSize}.ComputeNoiseRatio()
 		adam := &fedfencev1.FedAdam{LearningRate: roundToDigits(min(0.03, 0.015/noiseRatio), 2), Beta2: 0.99, Tau: tau}
 		if p.VersionCount > privacy.DefaultMaxContributions {
 			adam.DecayVersions = max(p.VersionCount, minBeatDecayVersions)
 		}
 		return adam
 	}
-	// A low beta2 forgets the large first gradients, which would otherwise slow the fit of a rare outcome.
-	learningRate, beta2 := p.computeSignalLevel()/3.5/math.Sqrt(p.countAveragedRounds()), 0.4
-	if p.Spec.HiddenSize > 0 {
-		learningRate, beta2 = learningRate/2, 0.9
+	// Steps below tau are proportional to the update. So noise moves the model little, and a high rate lets the intercept of a rare outcome converge early.
+	noise, gain := p.ClipNorm*p.computeMeanNoise(), 0.8
+	if p.Spec.isLinear() {
+		tau, gain = max(min(tau, 5*noise), 2*noise), 2
+	} else {
+		tau = 2 * noise
 	}
-	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: beta2, Tau: tau, DecayVersions: p.VersionCount}
+	learningRate := gain * p.computeSignalLevel() / 3.5 / math.Sqrt(p.countAveragedRounds())
+	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: 0.5, Tau: roundToDigits(tau, 2), DecayVersions: p.VersionCount, DampsReversals: true}
 }
 
 // NewStandardizingQuery returns the statistics that replace the means and scales assumed from ranges. It

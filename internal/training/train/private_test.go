@@ -20,7 +20,7 @@ func TestPrivateDefaultsTrainTheSmallestAcceptedCohortAtAnyClipNorm(t *testing.T
 		require.NoError(t, err)
 		table, err := spec.LoadFile(definition.SampleData)
 		require.NoError(t, err)
-		cohortSize := privacy.Plan{Charge: charge, ParameterCount: spec.countParameters()}.ComputeMinCohortSize()
+		cohortSize := privacy.Plan{Charge: charge, ParameterCount: spec.mustCompile().countParameters()}.ComputeMinCohortSize()
 		plan := PrivatePlan{spec, clipNorm, charge, cohortSize, privacy.DefaultMaxContributions}
 		spec.LearningRate = plan.ComputeLearningRate()
 		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: clipNorm, FedAdam: plan.NewFedAdam()}, charge, 0)
@@ -81,9 +81,9 @@ func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
 	download, err := tensor.ParseModel(tensor.DecodeDownload(tensor.NewDownloadFormat(s.format, uint32(len(cohort)), s.adam).EncodeDownload(parent)))
 	require.NoError(s.t, err)
 	for _, data := range cohort {
-		delta, _, err := s.spec.ComputeDelta(download.Parameters, data, rand.New(s.random))
+		update, err := s.spec.mustCompile().ComputeUpdate(s.t.Context(), download.Parameters, data, rand.New(s.random))
 		require.NoError(s.t, err)
-		payload, exponent, err := s.head.EncodeUpdate(delta, s.format.ClipNorm, s.format.MaxScaleExponent, s.format.Charge > 0)
+		payload, exponent, err := s.head.EncodeUpdate(update.Delta, s.format.ClipNorm, s.format.MaxScaleExponent, s.format.Charge > 0)
 		require.NoError(s.t, err)
 		s.format.AddUpdate(sum, s.format.CompactPayload(payload, exponent), exponent, 1)
 	}

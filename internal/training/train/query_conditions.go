@@ -20,7 +20,7 @@ type QueryConditions struct {
 func NewQueryConditions(round *fedfencev1.Round, report *query.Report, spec *Spec) QueryConditions {
 	return QueryConditions{
 		Standardizes: round.GetQuery().GetPersistent(), OutlierCount: round.GetCounts().GetOutliers(),
-		UsesTrainingRecords: len(report.Metrics) > 0 && spec != nil && spec.HoldoutShare == 0,
+		UsesTrainingRecords: len(report.Metrics)+len(report.Groups) > 0 && spec != nil && spec.HoldoutShare == 0,
 	}
 }
 

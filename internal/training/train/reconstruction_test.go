@@ -13,6 +13,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
@@ -91,7 +92,7 @@ func publishVersions(t *testing.T, rows []patientRow, manifests *mat.Dense, char
 		data[i] = map[string]FieldValues{"": values}
 	}
 	study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: 0.0001}, charge, seed)
-	differences := mat.NewDense(versionCount, spec.countParameters(), nil)
+	differences := mat.NewDense(versionCount, spec.mustCompile().countParameters(), nil)
 	for version := range versionCount {
 		var cohort []map[string]FieldValues
 		for patient, isContributor := range manifests.RawRowView(version) {
@@ -161,10 +162,11 @@ func TestVersionsWithoutPrivacyRevealEveryRow(t *testing.T) {
 
 // The study has the default budget, which every patient spends, and the smallest cohort that CheckUtility accepts.
 func TestPrivateVersionsRevealNoRow(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	const trialCount = 30
 	budget, charge, err := privacy.ComputeBudget(privacy.DefaultEpsilon, privacy.DefaultMaxContributions)
 	require.NoError(t, err)
-	cohortSize := privacy.Plan{Charge: charge, ParameterCount: newLogisticSpec().countParameters()}.ComputeMinCohortSize()
+	cohortSize := privacy.Plan{Charge: charge, ParameterCount: newLogisticSpec().mustCompile().countParameters()}.ComputeMinCohortSize()
 	random := rand.New(rand.NewPCG(1, 0))
 	manifests := drawManifests(random, int(cohortSize), privacy.DefaultMaxContributions)
 	leastSquares := newLeastSquaresEstimator(t, manifests, 0)
@@ -205,9 +207,14 @@ func measureAccuracyGain(t *testing.T, epsilon float64, manifests *mat.Dense) fl
 	return score.computeAccuracy() - 0.5
 }
 
-// This is an expected failure: it passes while journal/bugs/default-epsilon-exceeds-label-target.md is open.
-func TestKnownBugResearcherGuessesLabelsAboveTheTarget(t *testing.T) {
+// docs/reference/privacy.md states these accuracies.
+func TestResearcherWhoKnowsSigningTimesGuessesTheStatedShareOfLabels(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	t.Parallel()
-	gain := measureAccuracyGain(t, privacy.DefaultEpsilon, inferManifests(privacy.DefaultMaxContributions))
-	require.Greater(t, gain, maxAccuracyGain, "the default meets the target: update default-epsilon-exceeds-label-target.md")
+	for epsilon, expectedGain := range map[float64]float64{privacy.DefaultEpsilon: 0.06, 2.2: 0.04} {
+		t.Run(fmt.Sprint(epsilon), func(t *testing.T) {
+			t.Parallel()
+			require.InDelta(t, expectedGain, measureAccuracyGain(t, epsilon, inferManifests(privacy.DefaultMaxContributions)), 0.005)
+		})
+	}
 }

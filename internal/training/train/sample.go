@@ -39,14 +39,29 @@ func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	if err := d.describeColumns(spec, source); err != nil {
 		return err
 	}
-	if err := d.describeValues(spec, source); err != nil {
+	decimalSeparator, err := d.describeValues(spec, source)
+	if err != nil {
 		return err
 	}
-	table, err := spec.loadTable(source, nil)
+	// No number of the sample is implausible, and only the listed codes are missing.
+	var declarations []cells.Column
+	codes, stated := d.listMissingCodes(spec), d.resolveStatedColumns(spec)
+	for _, column := range spec.listTableColumns() {
+		declaration := spec.implyDeclaration(column)
+		declaration.Min, declaration.Max = 0, 0
+		declaration.MissingCodes, declaration.DecimalSeparator = codes[column.Name], cmp.Or(stated[column.Name].DecimalSeparator, decimalSeparator)
+		declarations = append(declarations, declaration)
+	}
+	reading := *spec
+	if spec.LabelThreshold != nil && !spec.hasNumericThreshold() {
+		// Only InferColumns knows the values of such a label, and checks them.
+		declarations[len(declarations)-1].Type, reading.LabelThreshold = cells.TypeText, new(protocol.NewCodeCriterion(spec.Label.Name))
+	}
+	table, err := reading.WithDeclarations(declarations).loadTable(source, nil, "")
 	if err != nil {
 		return d.explainDefaultFields(err)
 	}
-	return cmp.Or(spec.fitStatistics(table), spec.fitLabelMagnitude(source, table.decimalSeparator))
+	return spec.fitStatistics(table, codes)
 }
 
 func (d Definition) explainDefaultFields(err error) error {
@@ -93,7 +108,7 @@ func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
 // mapColumns returns the data field of each column that the model reads.
 func (d Definition) mapColumns(source *csvfile.Table, label string) (map[string]string, error) {
 	if d.Fields == nil {
-		return deriveFields(slices.DeleteFunc(slices.Clone(source.Names), func(name string) bool {
+		return d.deriveFields(slices.DeleteFunc(slices.Clone(source.Names), func(name string) bool {
 			return name == "" || name != label && d.SampleData != "" && isIdentifierName(name)
 		}))
 	}
@@ -123,14 +138,14 @@ func resolveFields(fields map[string][]string, source *csvfile.Table) (map[strin
 	return fieldByColumn, nil
 }
 
-// deriveFields names a field after each column.
-func deriveFields(names []string) (map[string]string, error) {
-	if len(names) > protocol.MaxFieldCount {
+// deriveFields names a field after each column, or after its segment.
+func (d Definition) deriveFields(names []string) (map[string]string, error) {
+	if len(names)-max(0, len(d.SegmentNames)-1) > protocol.MaxFieldCount {
 		return nil, fmt.Errorf("file has %d columns, and a study has at most %d data fields: group the columns under fields", len(names), protocol.MaxFieldCount)
 	}
 	fieldByColumn := map[string]string{}
 	for _, name := range names {
-		field := joinWords(name)
+		field := joinWords(cmp.Or(d.SegmentNames[name], name))
 		// Patients read field names, so one that has lost letters is no substitute.
 		if field == "" || field[0] <= '9' || strings.ContainsFunc(name, isNonASCIILetter) {
 			return nil, fmt.Errorf("column %q is not usable as a field name, which is ASCII and begins with a letter: list the columns under fields", name)

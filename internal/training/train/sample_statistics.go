@@ -4,27 +4,20 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 
 	"gonum.org/v1/gonum/stat"
-
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
-	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
-// missingCodePattern matches the numbers that data sets conventionally use for a missing value.
-var missingCodePattern = regexp.MustCompile(`^(-99+|999+)$`)
-
 // fitStatistics sets the mean and the scale of the features, and of a numeric label.
-func (s *Spec) fitStatistics(table *Table) error {
+func (s *Spec) fitStatistics(table *Table, missingCodes map[string][]string) error {
 	valuesByColumn := map[string][]float32{}
 	for i, column := range table.columns {
 		values := slices.DeleteFunc(slices.Clone(table.values[i]), isNaN)
 		if len(values) == 0 {
 			return fmt.Errorf("column %q has no values: remove it, or leave it out of fields", column.Name)
 		}
-		if _, isDeclared := s.MissingValues[column.Name]; !isDeclared {
+		if _, isDeclared := missingCodes[column.Name]; !isDeclared {
 			if code, ok := findMissingCode(values); ok {
 				return fmt.Errorf("column %q: %s is far from all other values, and may mark a missing value: list it under missing_values, or set missing_values: [] if it is a measurement", column.Name, code)
 			}
@@ -40,35 +33,10 @@ func (s *Spec) fitStatistics(table *Table) error {
 	return nil
 }
 
-// fitLabelMagnitude sets LabelMagnitude, as coarsely as the statistics of a feature.
-func (s *Spec) fitLabelMagnitude(source *csvfile.Table, decimalSeparator string) error {
-	readers, err := s.newColumnReaders(source)
-	if err != nil || s.LabelThreshold == nil || !s.LabelThreshold.IsOrdering() {
-		return err
-	}
-	var values []float32
-	label := readers[len(readers)-1:]
-	err = forEachCell(source, label, func(_ int, cell string, _ int) error {
-		if value, isNumber := cells.ParseNumber(cell, decimalSeparator); isNumber && !label[0].isMissing(cell, decimalSeparator) {
-			values = append(values, float32(value))
-		}
-		return nil
-	})
-	if len(values) > 0 {
-		var fitted Column
-		fitted.fitStandardization(values)
-		s.LabelMagnitude = fitted.getMagnitude()
-	}
-	return err
-}
-
-// getMagnitude returns the typical absolute value of a numeric column.
-func (c Column) getMagnitude() float32 { return min(max(c.Mean, -c.Mean)+c.Scale, math.MaxFloat32) }
-
 // findMissingCode returns a value such as -999 that is the only negative one, or
 // is further from the other values than those are from each other.
 func findMissingCode(values []float32) (string, bool) {
-	isCode := func(value float32) bool { return missingCodePattern.MatchString(formatNumber(value)) }
+	isCode := func(value float32) bool { return isConventionalCode(formatNumber(value)) }
 	distinct := slices.Compact(slices.Sorted(slices.Values(values)))
 	others := slices.DeleteFunc(slices.Clone(distinct), isCode)
 	if len(others) == 0 {

@@ -1,6 +1,7 @@
 package train
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -18,12 +19,16 @@ var booleanCategories = []string{"false", "true"}
 
 // distinctValues are the values of one column of the sample, without missing values.
 type distinctValues struct {
-	column string
+	column       string
+	missingCodes []string
 	// firstLines has the line of each value's first occurrence, for at most maxClassCount + 1 values.
 	firstLines map[string]int
-	cellCount  int
-	// integers describes all cells, also those after the last of firstLines.
+	// recurring has those of firstLines that occur again.
+	recurring map[string]bool
+	cellCount int
+	// integers and numbers describe all cells, also those after the last of firstLines.
 	integers integerSummary
+	numbers  numberSummary
 }
 
 func (v distinctValues) listValues() []string {
@@ -48,45 +53,109 @@ func formatValueCount(count int) string {
 	return strconv.Itoa(count)
 }
 
-// collectValues returns the values of each of listTableColumns.
-func (s *Spec) collectValues(source *csvfile.Table) ([]distinctValues, error) {
-	readers, err := s.newColumnReaders(source)
+// collectValues fills columns, which have their names and missing codes.
+func collectValues(source *csvfile.Table, columns []*distinctValues) error {
+	names := make([]string, len(columns))
+	for i, values := range columns {
+		names[i], values.firstLines, values.recurring = values.column, map[string]int{}, map[string]bool{}
+	}
+	cellIndexes, err := source.FindColumns(names)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	columns := make([]distinctValues, len(readers))
-	for i, reader := range readers {
-		columns[i] = distinctValues{column: reader.Name, firstLines: map[string]int{}}
-	}
-	return columns, forEachCell(source, readers, func(columnIndex int, cell string, line int) error {
-		values := &columns[columnIndex]
-		// The column may turn out to have categories, so its codes are exact here.
-		if cells.IsMissing(cell) || cells.FindValue(readers[columnIndex].missingValues, cell) >= 0 {
-			return nil
-		}
-		values.integers.addCell(cell)
-		if len(values.firstLines) <= maxClassCount {
-			values.cellCount++
-			if value := cells.NormalizeValue(cell); values.firstLines[value] == 0 {
-				values.firstLines[value] = line
-			}
+	return source.ForEachRow(func(row csvfile.Row) error {
+		for i, values := range columns {
+			cell, _ := row.ReadCell(cellIndexes[i]) // Loading the sample reports an unreadable cell of the model.
+			values.addCell(cell, row.Line)
 		}
 		return nil
 	})
 }
 
-// describeValues sets the missing values, the classes and the categories of spec,
-// and replaces each categorical feature with its indicators.
-func (d Definition) describeValues(spec *Spec, source *csvfile.Table) error {
+func (v *distinctValues) addCell(cell string, line int) {
+	// The column may turn out to have categories, so its codes are exact here.
+	if cells.IsMissing(cell) || cells.FindValue(v.missingCodes, cell) >= 0 {
+		return
+	}
+	v.integers.addCell(cell)
+	v.numbers.addCell(cell)
+	if len(v.firstLines) > maxClassCount {
+		return
+	}
+	v.cellCount++
+	if value := cells.NormalizeValue(cell); v.firstLines[value] == 0 {
+		v.firstLines[value] = line
+	} else {
+		v.recurring[value] = true
+	}
+}
+
+// hasFewWords reports whether the column has a few distinct words. If they all recur, another one is unlikely.
+func (v distinctValues) hasFewWords(mustRecur bool) bool {
+	values := slices.DeleteFunc(v.listValues(), cells.IsUnknown)
+	return len(values) > 1 && len(values) <= maxInferredCategoryCount && v.checkSpellings("") == nil &&
+		!slices.ContainsFunc(values, func(value string) bool { return cells.HasDigit(value) || mustRecur && !v.recurring[value] })
+}
+
+// findUncomparedValue returns a value, or "", that is not missing and yet neither equals constant nor differs from it.
+func (v distinctValues) findUncomparedValue(declaration cells.Column, constant string) string {
+	reader := declaration.NewReader("")
+	for _, cell := range v.listValues() {
+		value, _ := reader.ReadCell(cell) // CompareCell has the same error.
+		if result, err := reader.CompareCell(cell, "=", constant); result == cells.Unknown && value.State != cells.Missing && err == nil {
+			return cell
+		}
+	}
+	return ""
+}
+
+// contradictsValue reports whether the column would spell value differently. A sample may lack a rare value.
+func (v distinctValues) contradictsValue(value string) bool {
+	others := slices.DeleteFunc(v.listValues(), cells.IsUnknown)
+	reader, answers, hasSimilarValue := cells.Column{Type: cells.TypeText}.NewReader(""), cells.ImplyColumn("", value, false).Values, false
+	for _, other := range others {
+		result, err := reader.CompareCell(other, "=", value)
+		if result == cells.True || err != nil {
+			return false
+		}
+		hasSimilarValue = hasSimilarValue || result == cells.Unknown
+	}
+	return hasSimilarValue || len(others) == 2 && (slices.Contains(cells.ImplyColumn("", others[0], false).Values, others[1]) ||
+		answers != nil && !slices.Contains(answers, others[0]) && !slices.Contains(answers, others[1]))
+}
+
+func (d Definition) resolveStatedColumns(spec *Spec) map[string]ColumnDefinition {
+	return d.StatedColumns.resolveNames(listNames(spec.listTableColumns()))
+}
+
+// listMissingCodes returns the codes that the study file lists for the model's columns, under either key.
+func (d Definition) listMissingCodes(spec *Spec) map[string][]string {
+	codes := maps.Clone(spec.MissingValues)
+	for name, definition := range d.resolveStatedColumns(spec) {
+		if stated := definition.MissingValues; stated != nil {
+			codes[name] = stated
+		}
+	}
+	return codes
+}
+
+// describeValues sets the missing values, the classes and the categories of spec, and replaces
+// each categorical feature with its indicators. It returns the sample's decimal separator, or "".
+func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (decimalSeparator string, err error) {
 	if err := d.resolveDeclarations(spec, source); err != nil {
-		return err
+		return "", err
 	}
-	columns, err := spec.collectValues(source)
-	if err != nil {
-		return err
+	var columns []*distinctValues
+	codes := d.listMissingCodes(spec)
+	for _, name := range listNames(spec.listColumns()) {
+		columns = append(columns, &distinctValues{column: name, missingCodes: codes[name]})
 	}
-	if spec.Classes, err = d.listClasses(columns[len(spec.Features)]); err != nil {
-		return err
+	if err := collectValues(source, columns); err != nil {
+		return "", err
+	}
+	d.Classes = selectList(d.Classes, d.resolveStatedColumns(spec)[spec.Label.Name].Values)
+	if spec.Classes, err = d.listClasses(*columns[len(spec.Features)]); err != nil {
+		return "", err
 	}
 	for i, feature := range spec.Features {
 		if spec.Categories[feature.Name] != nil {
@@ -97,14 +166,17 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) error {
 			err = columns[i].checkNotIdentifier()
 		}
 		if err != nil {
-			return d.explainDefaultFields(err)
+			return "", d.explainDefaultFields(err)
 		}
 		if categories != nil {
 			spec.Categories[feature.Name] = categories
 		}
 	}
 	spec.expandCategories()
-	return nil
+	numeric := slices.DeleteFunc(columns, func(v *distinctValues) bool {
+		return spec.implyDeclaration(Column{Name: v.column}).Type != cells.TypeNumber
+	})
+	return cmp.Or(d.DecimalSeparator, findSampleSeparator(numeric)), nil
 }
 
 // resolveDeclarations sets the missing values, the categories and the ranges that the study file lists.
@@ -115,6 +187,11 @@ func (d Definition) resolveDeclarations(spec *Spec, source *csvfile.Table) (err 
 	spec.CommonMissingValues = normalizeClasses(d.MissingValues["*"])
 	if spec.Categories, err = resolveValues("categories", d.Categories, source, spec.Features); err != nil {
 		return err
+	}
+	for name, definition := range d.resolveStatedColumns(spec) {
+		if values := definition.Values; values != nil && name != spec.Label.Name && spec.Categories[name] == nil {
+			spec.Categories[name] = normalizeClasses(values)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(spec.Categories)) {
 		if count := len(spec.Categories[name]); count < 2 || count > maxClassCount {

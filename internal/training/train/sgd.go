@@ -1,94 +1,63 @@
 package train
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/model/graph"
 )
 
-// examples are the inputs and targets of a network, a row each.
-type examples struct {
-	inputs matrix
-	// targets are class indexes, or standardized values for regression.
-	targets []float32
+// ComputeUpdate trains a copy of parameters on data, which maps field names to the values
+// of one Table with at least one row. It fails if data lacks a field that the model reads.
+func (n *Network) ComputeUpdate(ctx context.Context, parameters []float32, data map[string]FieldValues, random *rand.Rand) (client.Update, error) {
+	examples, err := n.readExamples(ctx, data)
+	if err != nil {
+		return client.Update{}, err
+	}
+	return n.trainExamples(ctx, parameters, examples, random)
 }
 
-// buildExamples takes the values of the features, followed by those of the label.
-func (s *Spec) buildExamples(columns [][]float32) examples {
-	labels := columns[len(s.Features)]
-	result := examples{inputs: newMatrix(len(labels), len(s.Features)), targets: make([]float32, len(labels))}
-	for row, label := range labels {
-		inputs := getRow(result.inputs, row)
-		for i := range inputs {
-			inputs[i] = columns[i][row]
-		}
-		if s.Preset == PresetBeats {
-			transformIntervals(inputs)
-		}
-		for i, feature := range s.Features {
-			inputs[i] = feature.standardizeValue(inputs[i])
-		}
-		result.targets[row] = s.Label.standardizeValue(label)
-	}
-	return result
-}
-
-// ComputeDelta trains a copy of parameters on data, which maps field names to
-// the values of one Table. It returns the change of the parameters and the
-// number of rows. It fails if data lacks a field that the model reads.
-func (s *Spec) ComputeDelta(parameters []float32, data map[string]FieldValues, random *rand.Rand) (delta []float32, rowCount int, err error) {
-	if err := s.checkParameterCount(parameters); err != nil {
-		return nil, 0, err
-	}
+func (n *Network) readExamples(ctx context.Context, data map[string]FieldValues) (graph.Examples, error) {
 	var columns [][]float32
-	for _, column := range s.listColumns() {
+	for _, column := range n.spec.listColumns() {
 		values, ok := data[column.Field][column.Name]
 		if !ok {
-			return nil, 0, fmt.Errorf("model reads column %q of field %q, which is not among the mandated data", column.Name, column.Field)
+			return graph.Examples{}, fmt.Errorf("model reads column %q of field %q, which is not among the mandated data", column.Name, column.Field)
 		}
 		columns = append(columns, values)
 	}
-	all := s.buildExamples(columns)
-	delta = slices.Clone(parameters)
-	batchSize := min(s.BatchSize, len(all.targets))
-	network := s.newNetwork(delta, batchSize)
-	batch := examples{inputs: newMatrix(batchSize, len(s.Features)), targets: make([]float32, batchSize)}
-	for range s.EpochCount {
-		for rows := range slices.Chunk(random.Perm(len(all.targets)), s.BatchSize) {
-			for i, row := range rows {
-				copy(getRow(batch.inputs, i), getRow(all.inputs, row))
-				batch.targets[i] = all.targets[row]
-			}
-			network.applyGradient(sliceRows(batch.inputs, 0, len(rows)), batch.targets[:len(rows)], s.LearningRate)
-		}
+	return n.buildExamples(ctx, columns)
+}
+
+func (n *Network) trainExamples(ctx context.Context, parameters []float32, examples graph.Examples, random *rand.Rand) (client.Update, error) {
+	s := n.spec
+	if err := n.checkParameterCount(parameters); err != nil {
+		return client.Update{}, err
+	}
+	delta, rowCount := slices.Clone(parameters), len(examples.Inputs)/n.Program.InputSize
+	sgd := graph.SGD{LearningRate: s.LearningRate, BatchSize: s.BatchSize, EpochCount: s.EpochCount, WeighsRowsEqually: s.WeighsRowsEqually}
+	maxLoss, err := n.Program.TrainParameters(ctx, delta[:n.Program.ParameterCount], examples, sgd, random)
+	if err != nil {
+		return client.Update{}, err
+	}
+	var trained []float32
+	// A delta in float32 loses a running variance that is far below its parent's. A private update cannot express such a change anyway.
+	if s.RowScale == nil && slices.ContainsFunc(n.Program.Tensors, func(t graph.Tensor) bool { return t.Kind == graph.KindVariance }) {
+		trained = slices.Clone(delta)
 	}
 	for i, parameter := range parameters {
 		delta[i] -= parameter
 	}
-	return delta, len(all.targets), nil
-}
-
-// ComputeSyntheticDelta returns a dense SGD update for a model of any size and
-// architecture. It treats parameters as the weights of a linear regression, and
-// trains on a few random rows that a fixed weight vector labels. The result
-// depends only on its arguments, on every platform.
-func ComputeSyntheticDelta(parameters []float32, seed uint64) []float32 {
-	const rowCount = 4
-	random := rand.NewPCG(seed, 0)
-	delta, inputs := make([]float32, len(parameters)), make([]float32, len(parameters))
-	// With inputs in (-1, 1), this rate never overshoots the label.
-	learningRate := 1 / float32(len(parameters))
-	for range rowCount {
-		var residual float32
-		for i, parameter := range parameters {
-			inputs[i] = float32(int32(random.Uint64())) / (1 << 31)
-			residual += float32((parameter + delta[i] - getSyntheticWeight(i)) * inputs[i])
-		}
-		for i, input := range inputs {
-			delta[i] -= float32(learningRate * residual * input)
-		}
+	if s.RowScale != nil {
+		// The loss exceeds ln 2 if the model gives a row's outcome a probability below one half.
+		n.applyRowScale(delta, parameters[len(parameters)-1], rowCount, float32(maxLoss) > math.Ln2 || len(s.Classes) == 0)
 	}
-	return delta
+	if s.WeighsRowsEqually {
+		rowCount = min(rowCount, s.BatchSize)
+	}
+	return client.Update{Delta: delta, Parameters: trained, Weight: uint32(rowCount)}, nil
 }
-
-func getSyntheticWeight(index int) float32 { return float32(2*(index%8)-7) / 16 }

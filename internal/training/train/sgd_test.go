@@ -25,55 +25,15 @@ func runFedAvg(t *testing.T, spec *Spec, initial []float32, devices []*Table, ro
 	for range roundCount {
 		parent := slices.Clone(parameters)
 		for _, table := range devices {
-			delta, rowCount, err := spec.ComputeDelta(parent, readFields(spec, table), random)
+			update, err := spec.mustCompile().ComputeUpdate(t.Context(), parent, readFields(spec, table), random)
 			require.NoError(t, err)
-			require.Equal(t, table.CountRows(), rowCount)
-			for i, value := range delta {
+			require.Equal(t, table.CountRows(), int(update.Weight))
+			for i, value := range update.Delta {
 				parameters[i] += value / float32(len(devices))
 			}
 		}
 	}
 	return parameters
-}
-
-func computeLoss(spec *Spec, parameters []float32, batch examples) (loss float64) {
-	outputs := spec.newNetwork(parameters, batch.inputs.Rows).computeOutputs(batch.inputs)
-	for row, target := range batch.targets {
-		values := getRow(outputs, row)
-		if len(spec.Classes) == 0 {
-			loss += float64((values[0] - target) * (values[0] - target) / 2)
-			continue
-		}
-		var total float64
-		for _, logit := range values {
-			total += math.Exp(float64(logit))
-		}
-		loss += math.Log(total) - float64(values[int(target)])
-	}
-	return loss / float64(len(batch.targets))
-}
-
-func TestGradientEqualsFiniteDifference(t *testing.T) {
-	for _, spec := range []*Spec{{}, {HiddenSize: 5}, {Classes: make([]string, 3)}, {HiddenSize: 5, Classes: make([]string, 3)}} {
-		spec.Features = make([]Column, 4)
-		random := rand.New(rand.NewPCG(3, 4))
-		parameters, batch := make([]float32, spec.countParameters()), examples{newMatrix(3, 4), []float32{0, 2, 1}}
-		for _, values := range [][]float32{parameters, batch.inputs.Data} {
-			for i := range values {
-				values[i] = float32(random.NormFloat64() / 2)
-			}
-		}
-		updated := slices.Clone(parameters)
-		spec.newNetwork(updated, 8).applyGradient(batch.inputs, batch.targets, 1)
-		for i := range parameters {
-			const offset = 1e-3
-			above, below := slices.Clone(parameters), slices.Clone(parameters)
-			above[i] += offset
-			below[i] -= offset
-			expected := (computeLoss(spec, above, batch) - computeLoss(spec, below, batch)) / (2 * offset)
-			require.InDelta(t, expected, parameters[i]-updated[i], 1e-3, "parameter %d of %+v", i, spec)
-		}
-	}
 }
 
 func TestFedAvgLearnsSyntheticBeats(t *testing.T) {
@@ -113,18 +73,19 @@ func TestFedAvgLearnsRegression(t *testing.T) {
 	require.Less(t, value, 0.1)
 }
 
-func TestComputeDeltaRequiresEveryField(t *testing.T) {
+func TestComputeUpdateRequiresEveryField(t *testing.T) {
 	model, spec := buildModel(t, Definition{Architecture: "logistic", Preset: PresetBeats})
 	data := readFields(spec, GenerateBeats(1, 0, 1, 8))
 	delete(data, "ecg_waveform")
-	_, _, err := spec.ComputeDelta(model.Parameters, data, rand.New(rand.NewPCG(1, 2)))
+	_, err := spec.mustCompile().ComputeUpdate(t.Context(), model.Parameters, data, rand.New(rand.NewPCG(1, 2)))
 	require.ErrorContains(t, err, `field "ecg_waveform", which is not among the mandated data`)
 }
 
 func TestBeatIntervalsAreBoundedLogarithms(t *testing.T) {
-	inputs := []float32{100, 0.4, 0.5}
-	transformIntervals(inputs)
-	require.InDeltaSlice(t, []float64{4, 4 * math.Log(0.8), math.Log(0.5)}, inputs, 1e-6)
+	_, spec := buildModel(t, Definition{Architecture: "logistic", Preset: PresetBeats})
+	inputs, err := spec.mustCompile().Preprocessing.ComputeOutputs(t.Context(), nil, append([]float32{100, 0.4, 0.5}, make([]float32, sampleCount)...))
+	require.NoError(t, err)
+	require.InDeltaSlice(t, []float64{4, 4 * math.Log(0.8), math.Log(0.5)}, inputs[:intervalCount], 1e-6)
 }
 
 func TestScoreClasses(t *testing.T) {
@@ -149,11 +110,11 @@ func TestSyntheticDeltaIsDenseReproducibleAndConverges(t *testing.T) {
 	}
 }
 
-func BenchmarkComputeDelta(b *testing.B) {
+func BenchmarkComputeUpdate(b *testing.B) {
 	model, spec := buildModel(b, Definition{Architecture: "mlp", Preset: PresetBeats})
 	data, random := readFields(spec, GenerateBeats(1, 0, 1, 32)), rand.New(rand.NewPCG(1, 2))
 	for b.Loop() {
-		_, _, err := spec.ComputeDelta(model.Parameters, data, random)
+		_, err := spec.mustCompile().ComputeUpdate(b.Context(), model.Parameters, data, random)
 		require.NoError(b, err)
 	}
 }

@@ -1,6 +1,5 @@
-// Package train holds the built-in models of simulated devices: a linear model
-// and a multilayer perceptron (MLP) with one hidden layer, trained by float32
-// stochastic gradient descent (SGD) on tables.
+// Package train trains the built-in models on tables: a linear model, a multilayer perceptron (MLP)
+// with one hidden layer, and any graph of layers. The package model/graph runs all three.
 //
 // A model file describes itself. Its metadata holds a Spec with the
 // architecture, the hyperparameters and the mapping from columns to data fields.
@@ -13,11 +12,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
+	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -25,9 +24,11 @@ import (
 
 const (
 	specMetadataKey = "fedfence.spec"
-	// specVersion 2 has exact column names, categories and missing values.
+	// tableSpecVersion has exact column names, categories and missing values.
 	// In version 1, names are in the form of csvfile.CollapseName.
-	specVersion = 2
+	tableSpecVersion = 2
+	// graphSpecVersion adds Graph, Survival and IsRaw. A model without them keeps the version that earlier devices accept.
+	graphSpecVersion = 3
 
 	maxHiddenSize = 1 << 16
 	maxBatchSize  = 4096
@@ -40,11 +41,21 @@ var ErrNoSpec = errors.New("model has no built-in architecture: its metadata lac
 // Spec tells a device how to train a model. It is immutable once built or parsed.
 type Spec struct {
 	Version int `json:"version"`
-	// HiddenSize is the number of ReLU units. 0 selects the linear model.
+	// Graph is the value of graph.MetadataKey. It is empty for a linear model and an MLP.
+	Graph string `json:"-"`
+	// HiddenSize is the number of ReLU units of an MLP, and otherwise 0.
 	HiddenSize   int     `json:"hidden_size"`
 	LearningRate float32 `json:"learning_rate"`
 	BatchSize    int     `json:"batch_size"`
 	EpochCount   int     `json:"epochs"`
+	// MaxInputNorm, if positive, weights each training row by min(1, MaxInputNorm / norm), where norm is that of its inputs and a 1.
+	MaxInputNorm float32 `json:"max_input_norm,omitempty"`
+	// WeighsRowsEqually gives every row the same weight, whatever its patient's row count. Otherwise an update is the mean over a patient's rows.
+	WeighsRowsEqually bool `json:"weighs_rows_equally,omitempty"`
+	// RowScale is set if WeighsRowsEqually applies to a private study, in which no update has a weight.
+	RowScale *RowScale `json:"row_scale,omitempty"`
+	// HasSmallInitialWeights selects the initialization of a private MLP.
+	HasSmallInitialWeights bool `json:"small_initial_weights,omitempty"`
 	// HoldoutShare is the part of a device's records that training leaves out, for evaluation.
 	HoldoutShare float64 `json:"holdout,omitempty"`
 	// Preset is PresetBeats or empty. A preset derives its inputs from the Features.
@@ -54,10 +65,11 @@ type Spec struct {
 	Label    Column   `json:"label"`
 	// LabelThreshold, if set, turns a cell of Label into the class false or true.
 	LabelThreshold *protocol.Criterion `json:"label_threshold,omitempty"`
-	// LabelMagnitude is the typical absolute value of the cells that LabelThreshold orders, or 0 if it is unknown.
+	// LabelMagnitude is the typical absolute value of the cells that LabelThreshold orders. Only models of release 1716145b have it.
 	LabelMagnitude float32 `json:"label_magnitude,omitempty"`
 	// Classes are the values of Label, in the order of the outputs. Empty selects regression.
-	Classes []string `json:"classes,omitempty"`
+	Classes  []string  `json:"classes,omitempty"`
+	Survival *Survival `json:"survival,omitempty"`
 	// ColumnOrder names the columns of a file without a header. Unused columns have an empty name.
 	ColumnOrder []string `json:"column_order"`
 	// ExactColumns are the names in the sample that differ from another one only in letter case or spacing.
@@ -70,8 +82,11 @@ type Spec struct {
 	MissingValues map[string][]string `json:"missing_values,omitempty"`
 	// CommonMissingValues are the codes of all columns, which also apply to one that only a criterion reads.
 	CommonMissingValues []string `json:"common_missing_values,omitempty"`
-	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
+	// DecimalSeparator is "." or ",". If it is empty, a number must have only one plausible reading.
 	DecimalSeparator string `json:"decimal_separator,omitempty"`
+
+	// declarations are those of WithDeclarations, sorted by name.
+	declarations []cells.Column
 }
 
 // Column assigns a column to a data field. The model works with (value - Mean) / Scale.
@@ -84,6 +99,8 @@ type Column struct {
 	// CategoryNumber, if positive, makes the value 1 for that one of the column's
 	// Spec.Categories, counted from 1, and 0 for the others.
 	CategoryNumber int `json:"category_number,omitempty"`
+	// IsRaw gives the model the value itself, or the number of its category. A missing value is then 0.
+	IsRaw bool `json:"raw,omitempty"`
 }
 
 // encodeValue converts a value of a Table to the feature's value.
@@ -97,14 +114,6 @@ func (c Column) encodeValue(value float32) float32 {
 	return 0
 }
 
-// standardizeValue maps a missing value (NaN) to the mean.
-func (c Column) standardizeValue(value float32) float32 {
-	if isNaN(value) {
-		return 0
-	}
-	return (c.encodeValue(value) - c.Mean) / c.Scale
-}
-
 func isNaN(value float32) bool { return math.IsNaN(float64(value)) }
 
 // DecodeSpec returns the Spec in a model's metadata, with the means and scales of any federated statistics there.
@@ -113,7 +122,7 @@ func DecodeSpec(metadata map[string]string) (*Spec, error) {
 	if !ok {
 		return nil, ErrNoSpec
 	}
-	spec := new(Spec)
+	spec := &Spec{Graph: metadata[graph.MetadataKey]}
 	if err := cmp.Or(json.Unmarshal([]byte(encoded), spec), spec.applyStandardization(metadata), spec.validateSpec()); err != nil {
 		return nil, fmt.Errorf("model metadata %s: %w", specMetadataKey, err)
 	}
@@ -126,7 +135,7 @@ func ParseSpec(model *tensor.Model) (*Spec, error) {
 	if err != nil {
 		return nil, err
 	}
-	if expected := spec.listTensors(); !reflect.DeepEqual(expected, model.Tensors) {
+	if expected := spec.mustCompile().listTensors(); !reflect.DeepEqual(expected, model.Tensors) {
 		return nil, fmt.Errorf("model has the tensors %v, but its metadata describes %v", model.Tensors, expected)
 	}
 	return spec, nil
@@ -134,10 +143,12 @@ func ParseSpec(model *tensor.Model) (*Spec, error) {
 
 func (s *Spec) validateSpec() error {
 	switch {
-	case s.Version < 1 || s.Version > specVersion:
-		return fmt.Errorf("version is %d, expected 1 to %d", s.Version, specVersion)
+	case s.Version < 1 || s.Version > graphSpecVersion:
+		return fmt.Errorf("version is %d, expected 1 to %d", s.Version, graphSpecVersion)
 	case s.HiddenSize < 0 || s.HiddenSize > maxHiddenSize:
 		return fmt.Errorf("hidden_size is %d, expected 1 to %d", s.HiddenSize, maxHiddenSize)
+	case s.Graph != "" && (s.HiddenSize > 0 || s.Version < graphSpecVersion):
+		return fmt.Errorf("model has a graph, with hidden_size %d and version %d, expected 0 and %d", s.HiddenSize, s.Version, graphSpecVersion)
 	case !(s.LearningRate > 0 && s.LearningRate <= math.MaxFloat32):
 		return fmt.Errorf("learning_rate is %v, expected a positive number", s.LearningRate)
 	case s.BatchSize < 1 || s.BatchSize > maxBatchSize:
@@ -159,18 +170,18 @@ func (s *Spec) validateSpec() error {
 		if !(column.Scale > 0) || column.Name == "" {
 			return fmt.Errorf("column %q has the scale %v, expected a name and a positive scale", column.Name, column.Scale)
 		}
-		if count := len(s.Categories[column.Name]); column.CategoryNumber < min(count, 1) || column.CategoryNumber > count {
+		if count := len(s.Categories[column.Name]); column.CategoryNumber < min(count, 1) && !column.IsRaw || column.CategoryNumber > count {
 			return fmt.Errorf("column %q has the category_number %d and %d categories", column.Name, column.CategoryNumber, count)
 		}
 	}
-	return validateDecimalSeparator(s.DecimalSeparator)
-}
-
-func validateDecimalSeparator(separator string) error {
-	if separator != "" && separator != cells.DecimalPoint && separator != cells.DecimalComma {
-		return fmt.Errorf("decimal_separator is %q, expected %q or %q", separator, cells.DecimalPoint, cells.DecimalComma)
+	if err := cmp.Or(cells.ValidateDecimalSeparator(s.DecimalSeparator), s.validateSurvival()); err != nil {
+		return err
 	}
-	return nil
+	network, err := s.Compile()
+	if err != nil || s.Graph == "" {
+		return err
+	}
+	return MaxLimits.CheckGraph(network.describeGraph())
 }
 
 // listColumns returns the features, followed by the label.
@@ -185,6 +196,9 @@ func (s *Spec) DescribeTask() string {
 	label := s.Label.Name
 	if s.LabelThreshold != nil {
 		label = s.LabelThreshold.String()
+	}
+	if s.Survival != nil {
+		return fmt.Sprintf("hazard of %q in %d intervals of %q, by %d features", label, len(s.Survival.IntervalEnds), s.Survival.TimeColumn, len(s.listInputs()))
 	}
 	return fmt.Sprintf("classification of %q by %d features, into %d classes: %.40q",
 		label, len(s.Features), len(s.Classes), s.Classes[:min(len(s.Classes), maxListedCount)])
@@ -223,25 +237,30 @@ func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
 	return nil
 }
 
-// BuildModel returns the initial model file. A linear model starts at zero, and
-// an MLP has He-initialized weights that depend only on seed.
+// BuildModel returns the initial model file, whose weights depend only on seed.
 func (s *Spec) BuildModel(seed uint64) ([]byte, error) {
-	if count := s.countParameters(); 4*count > tensor.MaxModelSize {
-		return nil, fmt.Errorf("model has %d parameters, above the limit of %d bytes: reduce hidden_size", count, tensor.MaxModelSize)
-	}
-	parameters := make([]float32, s.countParameters())
-	if s.HiddenSize > 0 {
-		random := rand.New(rand.NewPCG(seed, 0))
-		for _, layer := range s.sliceLayers(parameters) {
-			deviation := math.Sqrt(2 / float64(layer.weights.Cols))
-			for i := range layer.weights.Data {
-				layer.weights.Data[i] = float32(deviation * random.NormFloat64())
-			}
-		}
-	}
-	encoded, err := json.Marshal(s)
+	network, err := s.Compile()
 	if err != nil {
+		return nil, err
+	}
+	return s.EncodeModel(network.initializeParameters(seed), nil)
+}
+
+// EncodeModel returns a model file with s, and with the other keys of metadata.
+func (s *Spec) EncodeModel(parameters []float32, metadata map[string]string) ([]byte, error) {
+	network, err := s.Compile()
+	if err != nil {
+		return nil, err
+	}
+	encoded, specErr := json.Marshal(s)
+	kinds, kindsErr := json.Marshal(network.Program.ListKinds())
+	if err := errors.Join(specErr, kindsErr); err != nil {
 		return nil, fmt.Errorf("encode model metadata: %w", err)
 	}
-	return tensor.BuildModel(s.listTensors(), parameters, map[string]string{specMetadataKey: string(encoded)})
+	merged := map[string]string{}
+	maps.Copy(merged, metadata)
+	if merged[specMetadataKey], merged[stepsMetadataKey] = string(encoded), s.describePrediction(); s.Graph != "" {
+		merged[graph.MetadataKey], merged[tensor.KindsMetadataKey] = s.Graph, string(kinds)
+	}
+	return tensor.BuildModel(network.listTensors(), parameters, merged)
 }

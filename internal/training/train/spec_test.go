@@ -18,7 +18,7 @@ func FuzzParseSpec(f *testing.F) {
 		if err != nil {
 			return
 		}
-		require.Equal(t, len(model.Parameters), spec.countParameters())
+		require.Equal(t, len(model.Parameters), spec.mustCompile().countParameters())
 		_, err = json.Marshal(spec)
 		require.NoError(t, err)
 	})

@@ -48,18 +48,17 @@ func EmbedStandardization(file []byte) ([]byte, error) {
 	return tensor.UpdateMetadata(file, map[string]string{specMetadataKey: string(encoded)})
 }
 
-// HasTrainedWeights reports whether a study's initial model is known to come from training. A new built-in
-// model has biases of 0, and without a hidden layer also weights of 0. Any other shows it only by an earlier standardization.
+// HasTrainedWeights reports whether a study's initial model is known to come from training. A new linear
+// model has parameters of 0, and a new MLP output biases of 0. Any other shows it only by an earlier standardization.
 func HasTrainedWeights(initial *tensor.Model) bool {
 	spec, err := ParseSpec(initial)
-	if err != nil {
+	if err != nil || spec.Graph != "" {
 		return initial.Metadata[tensor.PersistentResultKey] != ""
 	}
-	isNonzero := func(value float32) bool { return value != 0 }
-	for _, layer := range spec.sliceLayers(initial.Parameters) {
-		if slices.ContainsFunc(layer.biases, isNonzero) {
-			return true
-		}
+	parameters := initial.Parameters
+	if spec.HiddenSize > 0 {
+		biases := spec.mustCompile().Program.Tensors[2]
+		parameters = parameters[biases.Start:biases.End]
 	}
-	return spec.HiddenSize == 0 && slices.ContainsFunc(initial.Parameters, isNonzero)
+	return slices.ContainsFunc(parameters, func(value float32) bool { return value != 0 })
 }

@@ -22,7 +22,7 @@ func (s *Spec) LoadSubjects(path, subjectColumn string, criteria ...protocol.Cri
 		if slices.ContainsFunc(s.Features, isSubject) {
 			return nil, fmt.Errorf("subject column %q is a feature of the model: leave it out of fields", subjectColumn)
 		}
-		table, err := s.loadTable(s.adaptNames(source), criteria)
+		table, err := s.loadTable(s.adaptNames(source), criteria, "")
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +46,7 @@ func groupRows(source *csvfile.Table, columnIndex int, lines []int) (groups [][]
 		if err != nil {
 			return fmt.Errorf("column %q: %w", source.Names[columnIndex], err)
 		}
-		if !csvfile.IsAmbiguousNumber(subject) {
+		if !cells.IsAmbiguousNumber(subject) {
 			subject, _ = cells.TrimZeroDecimals(subject)
 		}
 		if _, isKnown := groupIndexes[subject]; !isKnown {

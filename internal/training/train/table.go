@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 )
 
 // FieldValues are the columns of one data field, by name. A missing value is
@@ -15,8 +17,12 @@ type FieldValues = map[string][]float32
 type Table struct {
 	// MissingValueCount is the number of missing feature values in the loaded file. Training uses the mean for them.
 	MissingValueCount int
-	// UnlabeledRowCount is the number of rows that loading skipped because their label is missing.
+	// UnlabeledRowCount is the number of rows that loading skipped because their label is not valid.
 	UnlabeledRowCount int
+	// ImplausibleValueCount is the part of MissingValueCount that was outside the declared ranges.
+	ImplausibleValueCount int
+	// Exclusions are the rows of the loaded file that the eligibility criteria exclude.
+	Exclusions csvfile.Exclusions
 
 	// columns and values hold each column of the features once, followed by the label.
 	columns []Column
@@ -27,8 +33,6 @@ type Table struct {
 	lines []int
 	// recordStarts are the rows at which the column "record" of a beat table changes.
 	recordStarts []int
-	// decimalSeparator is that of a loaded file.
-	decimalSeparator string
 }
 
 func newTable(columns []Column) *Table {

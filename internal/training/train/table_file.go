@@ -3,7 +3,6 @@ package train
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
@@ -19,13 +18,13 @@ func (s *Spec) LoadSignedFile(path string, signedColumns map[string][]string, cr
 	if err := s.CheckSignedColumns(signedColumns); err != nil {
 		return nil, err
 	}
-	return s.loadFile(path, nil, func(source *csvfile.Table) (*Table, error) { return s.loadTable(source, criteria) })
+	return s.loadFile(path, nil, func(source *csvfile.Table) (*Table, error) { return s.loadTable(source, criteria, "") })
 }
 
 // LoadFile reads the columns of s from the rows of a CSV file that meet all criteria. The table has at least one row.
 func (s *Spec) LoadFile(path string, criteria ...protocol.Criterion) (*Table, error) {
 	return s.loadFile(path, s.ColumnOrder, func(source *csvfile.Table) (*Table, error) {
-		table, err := s.loadTable(s.adaptNames(source), criteria)
+		table, err := s.loadTable(s.adaptNames(source), criteria, "")
 		if err != nil {
 			return nil, err
 		}
@@ -36,9 +35,7 @@ func (s *Spec) LoadFile(path string, criteria ...protocol.Criterion) (*Table, er
 
 // LoadRecords is LoadFile for records from a program, whose numbers have a decimal point.
 func (s *Spec) LoadRecords(names []string, records [][]string, criteria []protocol.Criterion) (*Table, error) {
-	withPoint := *s
-	withPoint.DecimalSeparator = cells.DecimalPoint
-	return withPoint.loadTable(csvfile.NewTable(names, records), criteria)
+	return s.loadTable(csvfile.NewTable(names, records), criteria, cells.DecimalPoint)
 }
 
 // adaptNames returns source with the column names in the form of s.Version.
@@ -84,71 +81,26 @@ func listNames(columns []Column) []string {
 	return names
 }
 
-func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (*Table, error) {
+// loadTable takes the decimalSeparator of cells.Column.NewReader.
+func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion, decimalSeparator string) (*Table, error) {
 	source.ExactNames = s.ExactColumns
-	filter, err := source.NewFilter(criteria)
-	if err != nil {
+	source.RequireExactNames(s.declarations)
+	readers, readerErr := s.newColumnReaders(source, decimalSeparator)
+	eligible, err := source.SelectRows(csvfile.NewMatcher(s.declareCriteria(criteria), decimalSeparator), func(row csvfile.Row) (bool, bool) { return checkCells(row, readers) })
+	if err := cmp.Or(err, readerErr); err != nil {
 		return nil, err
-	}
-	readers, err := s.newColumnReaders(source)
-	if err != nil {
-		return nil, err
-	}
-	decimalSeparator := s.DecimalSeparator
-	if decimalSeparator == "" {
-		columns := listNumberColumns(readers)
-		if label := readers[len(readers)-1]; label.threshold != nil {
-			columns = source.AddComparedColumn(columns, label.cellIndex, *label.threshold)
-		}
-		if decimalSeparator, err = source.FindDecimalSeparator(filter.ListNumberColumns(columns)); err != nil {
-			return nil, err
-		}
-	}
-	reading := csvfile.Reading{
-		DecimalSeparator: decimalSeparator, MissingCodes: map[int]csvfile.MissingCodes{},
-		OtherMissingValues: s.CommonMissingValues,
-		CheckCells:         func(row csvfile.Row) (bool, bool) { return checkCells(row, readers, decimalSeparator) },
-	}
-	for _, reader := range readers {
-		reading.MissingCodes[reader.cellIndex] = reader.missingCodes
 	}
 	table, values := newTable(s.listTableColumns()), make([]float64, len(readers))
-	table.decimalSeparator = decimalSeparator
-	err = forEachCell(filter.SelectRows(reading), readers, func(columnIndex int, cell string, line int) (err error) {
-		reader := &readers[columnIndex]
-		reader.line = line
-		values[columnIndex], err = reader.parseCell(cell, decimalSeparator)
-		if err == nil && columnIndex == len(values)-1 {
-			table.appendLabeledRow(values, line)
-		}
-		return err
-	})
-	for i := range readers {
-		err = cmp.Or(err, readers[i].checkPossibleCode())
-	}
-	if err != nil {
+	switch err := eligible.ForEachRow(func(row csvfile.Row) error { return table.appendFileRow(row, readers, values) }); {
+	case err != nil:
 		return nil, err
-	}
-	if table.CountRows()+table.UnlabeledRowCount == 0 {
+	case table.CountRows()+table.UnlabeledRowCount == 0:
 		return nil, fmt.Errorf("no row meets the eligibility criteria %q", criteria)
-	} else if table.CountRows() == 0 {
+	case table.CountRows() == 0:
 		return nil, fmt.Errorf("no row has a value in the label column %q", s.Label.Name)
 	}
+	table.Exclusions = *eligible.Exclusions
 	return table, nil
-}
-
-// appendLabeledRow appends a row of a file unless its label is missing, and counts the missing values.
-func (t *Table) appendLabeledRow(values []float64, line int) {
-	if math.IsNaN(values[len(values)-1]) {
-		t.UnlabeledRowCount++
-		return
-	}
-	for _, value := range values {
-		if math.IsNaN(value) {
-			t.MissingValueCount++
-		}
-	}
-	t.appendExactRow(values, line)
 }
 
 // findRecordStarts returns the indexes in lines at which the column "record" changes, if source has it.

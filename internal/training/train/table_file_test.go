@@ -40,6 +40,6 @@ func TestSpecVersion1ReadsItsSample(t *testing.T) {
 	for _, text := range []string{sampleText, "_age,BP__high,bp_low,diagnosis\n40,120.5,80,well\n60,140,,ill\n", "p1,40,120.5,80,well\np2,60,140,,ill\n"} {
 		table, err := spec.LoadFile(writeFile(t, text))
 		require.NoError(t, err)
-		require.Equal(t, []float32{-1, -1, 0, 1, 1, 0}, spec.NewEvaluator(table).examples.inputs.Data)
+		require.Equal(t, []float32{-1, -1, 0, 1, 1, 0}, spec.NewEvaluator(table).examples.Inputs)
 	}
 }

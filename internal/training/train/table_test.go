@@ -79,7 +79,7 @@ func TestSimilarClassesMustBeListed(t *testing.T) {
 	require.Equal(t, `classification of "y" by 1 features, into 3 classes: ["AA" "Aa" "aa"]`, spec.DescribeTask())
 	definition.Classes = []string{"aa", "AA"}
 	_, err = definition.BuildSpec("")
-	require.ErrorContains(t, err, `line 4: column "y": "Aa" is not one of the model's classes`)
+	require.ErrorContains(t, err, `line 4: column "y": "Aa" is not one of the declared values`)
 }
 
 func TestLabelWithUnitsIsNotTakenForClasses(t *testing.T) {
@@ -109,7 +109,7 @@ func FuzzTrainOnSample(f *testing.F) {
 		table, err := spec.LoadFile(definition.SampleData)
 		require.NoError(t, err)
 		examples := spec.NewEvaluator(table).examples
-		for _, value := range slices.Concat(examples.inputs.Data, examples.targets) {
+		for _, value := range slices.Concat(examples.Inputs, examples.Targets) {
 			require.LessOrEqual(t, math.Abs(float64(value)), math.MaxFloat32)
 		}
 		_, score := spec.NewEvaluator(table).EvaluateParameters(model.Parameters).ComputeSummary()
@@ -148,7 +148,7 @@ func TestLayoutsGiveSameModelAndExamples(t *testing.T) {
 	for _, text := range []string{headerless, "DIAGNOSIS;bp_low;notes;bp_high;age\nwell;80;x;120,5;40\nill;;y;140;60\n"} {
 		actual, err := spec.LoadFile(writeFile(t, text))
 		require.NoError(t, err)
-		require.Equal(t, spec.buildExamples(expected.values), spec.buildExamples(actual.values))
+		require.Equal(t, spec.NewEvaluator(expected).examples, spec.NewEvaluator(actual).examples)
 	}
 	definition.SampleData, definition.Columns = writeFile(t, headerless), []string{"id", "Age", "BP high", "BP low", "diagnosis"}
 	actualModel, _ := buildModel(t, definition)
@@ -163,9 +163,9 @@ func TestLoadFileErrors(t *testing.T) {
 		"age,bp_high,diagnosis\n":        `line 1: no column is named "BP low"`,
 		"AGE," + header:                  `more than one column is named "Age"`,
 		"40,120,80,well\n":               "the row has 4 cells where a file without a header has 5",
-		header + "40,120,80,unknown\n":   `line 2: column "diagnosis": "unknown" is not one of the model's classes`,
-		header + "40,#DIV/0!,80,well\n":  `line 2: column "BP high": "#DIV/0!" is not a number`,
-		header + "40,\"1,200\",8,well\n": `line 2: column "bp_high": the separator in "1,200"`,
+		header + "40,120,80,pending\n":   `line 2: column "diagnosis": "pending" is not one of the declared values`,
+		header + "40,High,80,well\n":     `line 2: column "BP high": "High" is not a number`,
+		header + "40,\"1,200\",8,well\n": `line 2: column "BP high": the separator in "1,200"`,
 		"p1;40;1.200;8;well\n":           `line 1: column "BP high": the separator in "1.200"`,
 		header + "40,120,80,\n":          "no row has a value in the label column",
 	} {
@@ -192,6 +192,6 @@ func TestParseSpecRejectsOtherModels(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoSpec)
 	_, err = ParseSpec(&tensor.Model{Tensors: model.Tensors[1:], Metadata: model.Metadata})
 	require.ErrorContains(t, err, "its metadata describes")
-	_, err = ParseSpec(&tensor.Model{Metadata: map[string]string{specMetadataKey: `{"version":3}`}})
-	require.ErrorContains(t, err, "version is 3, expected 1 to 2")
+	_, err = ParseSpec(&tensor.Model{Metadata: map[string]string{specMetadataKey: `{"version": 4}`}})
+	require.ErrorContains(t, err, "version is 4, expected 1 to 3")
 }

@@ -133,12 +133,19 @@ func (d *Dashboard) serveState(ctx context.Context, writer http.ResponseWriter, 
 	rounds, roundsErr := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
 	first, limit = computePage(0, min(lastVersion, progress.GetStudy().GetHeadVersion()))
 	versions, err := d.reader.ListVersionPage(ctx, &fedfencev1.ListVersionsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
-	queries, queriesErr := d.listQueries(ctx)
-	if err = cmp.Or(roundsErr, err, queriesErr); err != nil {
+	if err = cmp.Or(roundsErr, err); err != nil {
+		return err
+	}
+	queries, err := d.listQueries(ctx)
+	privacyBudget := d.queries.describePrivacyBudget(progress.GetStudy(), endedCount)
+	if client.IsDataLoss(err) {
+		privacyBudget = "The privacy budget is unknown, and results may be missing, because the ledger has lost some of the study's rounds"
+	} else if err != nil {
 		return err
 	}
 	web.WriteJSON(writer, http.StatusOK, map[string]any{
 		"evaluation": d.series.getReport(), "progress": protoJSON{progress}, "endedRoundCount": endedCount, "queries": queries,
+		"budgets":  []string{describeCompensation(progress.GetStudy()), privacyBudget},
 		"rounds":   protoJSON{&fedfencev1.ListRoundsResponse{Rounds: rounds}},
 		"versions": protoJSON{&fedfencev1.ListVersionsResponse{Versions: versions}},
 	})
@@ -181,11 +188,11 @@ func (d *Dashboard) serveModel(ctx context.Context, writer http.ResponseWriter, 
 }
 
 // exportModel returns the file that "fedfence model get" saves.
-func (d *Dashboard) exportModel(ctx context.Context, version uint64, options ...client.CallOption) ([]byte, error) {
+func (d *Dashboard) exportModel(ctx context.Context, version uint64) ([]byte, error) {
 	study, studyErr := d.reader.GetStudy(ctx, d.studyID)
-	response, err := d.reader.GetModel(ctx, d.studyID, version, options...)
+	response, err := d.reader.GetModel(ctx, d.studyID, version, client.MaxAttempts(maxReadAttemptCount))
 	if err = cmp.Or(studyErr, err); err != nil {
 		return nil, err
 	}
-	return train.ExportModel(study, response.GetModel())
+	return train.ExportVersion(ctx, d.reader, study, version, response.GetModel())
 }

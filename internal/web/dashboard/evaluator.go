@@ -38,7 +38,7 @@ func NewTableEvaluator(study *fedfencev1.Study, initialModel *tensor.Model, path
 	if err != nil {
 		return nil, err
 	}
-	table, err := spec.LoadFile(path, terms.Criteria...)
+	table, err := spec.WithDeclarations(terms.Columns).LoadFile(path, terms.Criteria...)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ type queryIndex struct {
 	// scannedNumber is that of the last ended round that was read.
 	scannedNumber uint64
 	entries       []queryEntry
+	// totalCharge is what a patient in every published round has spent.
+	totalCharge uint64
 }
 
 type queryEntry struct {
@@ -36,10 +38,14 @@ func (d *Dashboard) listQueries(ctx context.Context) ([]queryEntry, error) {
 	index := &d.queries
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	rounds, err := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: index.scannedNumber + 1})
+	request := &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: index.scannedNumber + 1}
+	rounds, err := d.reader.ListRoundPage(ctx, request, client.MaxAttempts(maxReadAttemptCount))
 	for _, round := range rounds {
 		if round.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
 			index.scannedNumber = round.GetNumber()
+		}
+		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+			index.totalCharge += round.GetTerms().GetPrivacy().GetCharge()
 		}
 		if kind := round.GetQuery().GetKind(); kind != "" && round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			index.entries = append(index.entries, queryEntry{round.GetParentVersion() + 1, query.FormatKind(kind), round.GetContributorEstimate().GetMargin()})
@@ -58,17 +64,13 @@ func (d *Dashboard) serveResult(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
-	var rows [][2]string
-	for _, estimate := range report.ListEstimates() {
-		rows = append(rows, [2]string{estimate.Name, estimate.String()})
-	}
-	web.WriteJSON(writer, http.StatusOK, map[string]any{"contributorCount": report.ContributorCount, "notes": notes, "rows": rows})
+	web.WriteJSON(writer, http.StatusOK, map[string]any{"contributorCount": report.ContributorCount, "notes": notes, "rows": report.ListRows(), "curves": report.Curves})
 	return nil
 }
 
 // fetchResult returns the report in a version, and the notes that "fedfence study results" prints with it.
 func (d *Dashboard) fetchResult(ctx context.Context, version uint64) (*query.Report, []string, error) {
-	response, err := d.reader.GetModel(ctx, d.studyID, version)
+	response, err := d.reader.GetModel(ctx, d.studyID, version, client.MaxAttempts(maxReadAttemptCount))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
@@ -18,7 +19,7 @@ const (
 	// maxPointCount bounds the evaluations of a study that already has many versions.
 	maxPointCount    = 200
 	headPollInterval = time.Second
-	// maxReadAttemptCount ends a model read that every replica refuses. That many attempt timeouts exceed modelTimeout.
+	// maxReadAttemptCount ends a read that every replica refuses. That many attempt timeouts exceed modelTimeout.
 	maxReadAttemptCount = 8
 	// readRetryInterval is the minimum time between a failed model read and the retry of any.
 	readRetryInterval = 10 * time.Second
@@ -154,8 +155,11 @@ func (d *Dashboard) evaluateNextVersion(ctx context.Context) bool {
 	if len(missing) == 0 {
 		return false
 	}
-	file, err := d.exportModel(readCtx, missing[0], client.MaxAttempts(maxReadAttemptCount))
-	if err != nil {
+	file, err := d.exportModel(readCtx, missing[0])
+	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) {
+		d.series.storePoint(metricPoint{Version: missing[0]}) // A restore has skipped the number.
+		return true
+	} else if err != nil {
 		d.series.storePoint(metricPoint{Version: missing[0], Error: err.Error(), readFailureTime: time.Now()})
 		return false
 	}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
@@ -24,7 +26,8 @@ import (
 // mockStudyService serves a study with versions 0 to 3.
 type mockStudyService struct {
 	fedfencev1connect.UnimplementedStudyServiceHandler
-	lostVersions sync.Map
+	lostVersions   sync.Map
+	skippedVersion *uint64
 }
 
 func (*mockStudyService) GetStudy(context.Context, *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
@@ -35,6 +38,12 @@ func (s *mockStudyService) GetModel(_ context.Context, request *fedfencev1.GetMo
 	if _, isLost := s.lostVersions.Load(request.GetVersion()); isLost {
 		return nil, connect.NewError(connect.CodeDataLoss, errors.New("model is missing"))
 	}
+	if s.skippedVersion != nil && *s.skippedVersion == request.GetVersion() {
+		err := connect.NewError(connect.CodeNotFound, errors.New("a restore skipped the number"))
+		detail, detailErr := connect.NewErrorDetail(&fedfencev1.Rejection{Reason: fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND})
+		err.AddDetail(detail)
+		return nil, cmp.Or[error](detailErr, err)
+	}
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{1}}}, []float32{1}, nil)
 	return &fedfencev1.GetModelResponse{Model: model, ModelHash: new(sha256.Sum256(model))[:]}, err
 }
@@ -42,6 +51,7 @@ func (s *mockStudyService) GetModel(_ context.Context, request *fedfencev1.GetMo
 func (s *mockStudyService) startServer(t *testing.T) *client.Client {
 	nodes, routes := nodetest.NewCluster(t, 1, 1), http.NewServeMux()
 	routes.Handle(fedfencev1connect.NewStudyServiceHandler(s))
+	routes.Handle(fedfencev1connect.NewProgressServiceHandler(s))
 	listener, err := net.Listen("tcp", nodes.Ledgers[0].Address)
 	require.NoError(t, err)
 	server := &httptest.Server{Listener: listener, TLS: nodes.Ledgers[0].NewServerTLSConfig(), Config: &http.Server{Handler: routes}}
@@ -54,6 +64,7 @@ func (s *mockStudyService) startServer(t *testing.T) *client.Client {
 }
 
 func TestUnreadableModelBlocksNoOtherVersionAndIsRetried(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	var service mockStudyService
 	service.lostVersions.Store(uint64(1), true)
 	service.lostVersions.Store(uint64(2), true)

@@ -1,14 +1,17 @@
 // Package portal serves the patient portal: its static files, and a relay from
 // the browser to the ledger replicas, whose private CA no browser trusts.
 //
-// The server has no credential, and stores only the list of servers. It relays only public procedures,
+// The server has no credential, and stores only the list of servers and the root key's statement.
+// It relays only public procedures,
 // which the patient's signature or enrollment code authorizes at the ledger.
 package portal
 
 import (
+	"cmp"
 	"net/http"
+	"path/filepath"
+	"slices"
 
-	"github.com/klauspost/compress/gzhttp"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/vuong-health-commons/fedfence/client"
@@ -34,25 +37,38 @@ func New(cluster *protocol.Cluster, serverListPath string) (*Portal, error) {
 		return nil, err
 	}
 	p := new(Portal)
+	options := client.Options{Connections: client.Pooled, MaxPooledConnections: 2 * sharedCallCount, ServerListPath: serverListPath}
+	if serverListPath != "" {
+		options.StateDirectory = filepath.Dir(serverListPath)
+	}
 	for _, target := range []*relayClass{&p.lister, &p.reader, &p.writer} {
 		target.responseMemory = admission.NewBudget(maxBufferedBytes)
 		target.requestLimit = web.NewClientLimit(ownCallCount, sharedRequestCount)
 		target.callLimit = web.NewClientLimit(ownCallCount, sharedCallCount)
-		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled, MaxPooledConnections: 2 * sharedCallCount, ServerListPath: serverListPath}); err != nil {
+		if target.Client, err = client.New(cluster, options); err != nil {
 			return nil, err
 		}
 	}
 	mux.HandleFunc("GET /config.json", func(writer http.ResponseWriter, _ *http.Request) {
+		cluster := p.getLatestCluster()
 		web.WriteJSON(writer, http.StatusOK, map[string]any{
-			"clusterId": cluster.ID, "previousClusterIds": cluster.PreviousIDs, "currencyScales": protocol.ListCurrencyScales(),
+			"clusterId": cluster.ID, "previousClusterIds": cluster.PreviousIDs, "logComplete": cluster.LogComplete,
+			"currencyScales": protocol.ListCurrencyScales(), "witnessName": p.getWitnessName(),
 		})
 	})
 	mux.HandleFunc("GET /healthz", p.serveHealth)
 	for _, procedure := range relayedProcedures {
 		mux.HandleFunc("POST "+procedure, func(writer http.ResponseWriter, request *http.Request) { p.relayCall(writer, request, procedure) })
 	}
-	p.Handler = gzhttp.GzipHandler(web.NewHandler(mux, reloadScript))
+	p.Handler = web.NewHandler(mux, reloadScript)
 	return p, nil
+}
+
+// getLatestCluster returns the latest description that any class has learned.
+func (p *Portal) getLatestCluster() *protocol.Cluster {
+	return slices.MaxFunc([]*protocol.Cluster{p.lister.Cluster(), p.reader.Cluster(), p.writer.Cluster()}, func(a, b *protocol.Cluster) int {
+		return cmp.Or(cmp.Compare(len(a.PreviousIDs), len(b.PreviousIDs)), cmp.Compare(a.Sequence, b.Sequence))
+	})
 }
 
 // Close closes the idle connections to the ledger.

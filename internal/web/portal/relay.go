@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
@@ -87,7 +88,10 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "no ledger majority answered before the timeout, and the outcome of a write is unknown")
 		return
 	}
-	exchange.sendResponse(ctx, writer, statusCode, response)
+	if procedure == rpc.ReceiptServiceGetReceiptProcedure && statusCode == http.StatusOK {
+		response = addCosigning(exchange.Client, body, response)
+	}
+	exchange.sendResponse(ctx, writer, statusCode, selectEncoding(writer, request, response, func() []byte { return compressBody(response, gzip.BestSpeed) }))
 }
 
 func (c relayClass) callLedger(ctx context.Context, remoteAddress, procedure string, body []byte) (statusCode int, response []byte, err error) {
@@ -108,6 +112,7 @@ func (c relayClass) sendResponse(ctx context.Context, writer http.ResponseWriter
 		ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 		defer cancel()
 		if reservation.Grow(ctx, sizeBytes) != nil {
+			writer.Header().Del("Content-Encoding")
 			web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "the portal is sending too many large responses: retry later")
 			return
 		}

@@ -14,6 +14,9 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/vuong-health-commons/fedfence/internal/web"
 )
@@ -32,7 +35,7 @@ var (
 // serviceWorkerPaths are the paths that the pages of this release and of earlier ones register. A browser
 // installs whatever its path serves. So each release adds a path, which earlier servers answer with 404,
 // and no browser returns to a page that cannot use its record.
-var serviceWorkerPaths = []string{"/service-worker.js", "/service-worker-3.js"}
+var serviceWorkerPaths = []string{"/service-worker.js", "/service-worker-3.js", "/service-worker-4.js"}
 
 // registerRelease serves the page, its files and the service worker. The files are
 // under a prefix that holds the hash of them all, so that no browser can combine the
@@ -98,11 +101,12 @@ func buildPage(prefix string, paths []string) ([]byte, error) {
 }
 
 func newFileHandler(extension string, content []byte, isImmutable bool) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	getCompressed := sync.OnceValue(func() []byte { return compressBody(content, gzip.BestCompression) })
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", mime.TypeByExtension(extension))
 		if isImmutable {
 			writer.Header().Set("Cache-Control", "max-age=31536000, immutable")
 		}
-		_, _ = writer.Write(content) // The browser has disconnected.
+		_, _ = writer.Write(selectEncoding(writer, request, content, getCompressed)) // The browser has disconnected.
 	})
 }

@@ -46,20 +46,29 @@ async function readRecord() {
   return waitForRequest(database.transaction('state').objectStore('state').get(0)).finally(() => database.close());
 }
 
+/** Sends the encodings of one write until one gets a receipt. */
+async function sendEncodings(encodings) {
+  for (const write of encodings.filter(Boolean)) {
+    const response = await fetch('/fedfence.v1.PatientService/Write', {
+      method: 'POST', body: JSON.stringify({ write }), headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': WRITE_TIMEOUT_MS },
+    });
+    const { receipt, details } = await response.json();
+    if (receipt) return;
+    if (!details?.some(({ type }) => type === 'fedfence.v1.Rejection')) throw new Error(`Write returned status ${response.status}`);
+  }
+}
+
 /**
- * Sends the stored revocations in order, so that none commits after a later one. After a failure, the browser
- * repeats the event. The record stays unchanged: the page resends each write, and gets the same receipt.
+ * Sends the pending entries of outbox.js, and the revocations of a record that no page has migrated yet. After a failure,
+ * the browser repeats the event. The record stays unchanged: the page resends each write, and gets the same receipt.
  */
 async function sendRevocations() {
   const pages = await self.clients.matchAll({ includeUncontrolled: true });
   if (pages.some(({ visibilityState }) => visibilityState === 'visible')) throw new Error('sync is deferred while a visible page sends the revocations');
-  for (const { signed } of (await readRecord())?.pendingWrites.filter(({ grant }) => !grant) ?? []) {
-    const response = await fetch('/fedfence.v1.PatientService/Write', {
-      method: 'POST', body: JSON.stringify({ write: signed }), headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': WRITE_TIMEOUT_MS },
-    });
-    const { receipt, details } = await response.json();
-    if (!receipt && !details?.some(({ type }) => type === 'fedfence.v1.Rejection')) throw new Error(`Write returned status ${response.status}`);
-  }
+  const { outbox = [], pendingWrites = [] } = await readRecord() ?? {};
+  const attempts = [...outbox, ...pendingWrites].filter(({ answer, grant }) => !answer && !grant).map(({ signed, signedById }) => sendEncodings([signed, signedById]));
+  await Promise.allSettled(attempts);
+  await Promise.all(attempts);
 }
 
 self.addEventListener('sync', (event) => event.waitUntil(sendRevocations()));

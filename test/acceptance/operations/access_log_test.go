@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -30,6 +31,7 @@ func (e *exchange) listAccesses(arguments ...string) []access {
 }
 
 func TestAccessLogNamesEachReaderAcrossNodes(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, GatewayCount: 1})
 	e.createStudy(e.Researcher, "study")
 	p, atReplica, atGateway := e.enrollPatients(1)[0], client.OnlyAt("ledger-0"), client.OnlyAt("gateway-0")
@@ -68,6 +70,7 @@ func TestAccessLogNamesEachReaderAcrossNodes(t *testing.T) {
 }
 
 func TestFailingAccessLogRefusesStaffButNotPatients(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	p, logPath := e.enrollPatients(1)[0], filepath.Join(e.GetDataDirectory("ledger-0"), "access-log")
 	require.NoError(t, os.WriteFile(logPath, nil, 0o600))

@@ -20,10 +20,12 @@ func (e *exchange) readMetrics(name string) string {
 }
 
 func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
-	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	testprogram.RunInParallel(t)
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, Witness: true})
 	e.createStudy(e.Researcher, "study")
-	exported := e.readMetrics("ledger-0") + e.readMetrics("aggregator-0")
-	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/recovery.md", "docs/traffic.md"} {
+	require.NoError(t, e.WaitUntilReady(e.Context, "witness-0"))
+	exported := e.readMetrics("ledger-0") + e.readMetrics("aggregator-0") + e.readMetrics("witness-0")
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/reference/recovery.md", "docs/reference/traffic.md", "deploy/prometheus/witness-alerts.yml", "docs/reference/witness.md"} {
 		text, err := os.ReadFile("../../../" + path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\b(fedfence|process)_\w+`).FindAllString(string(text), -1)
@@ -35,6 +37,7 @@ func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
 }
 
 func TestNodesLogOneJSONObjectPerLine(t *testing.T) {
+	testprogram.RunInParallel(t)
 	arguments := []string{"--log-format", "json", "--log-level", "debug"}
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1, LedgerArguments: arguments, AggregatorArguments: arguments})
 	e.createStudy(e.Researcher, "study")
@@ -62,12 +65,14 @@ func (e *exchange) waitForMetric(name, linePattern string) {
 }
 
 func TestAlertRulesPassTheirUnitTests(t *testing.T) {
+	testprogram.RunInParallel(t)
 	command := exec.CommandContext(t.Context(), testprogram.RequireProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
 func TestMetricsFollowAbortsAndBackups(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	patients := e.enrollPatients(1)
@@ -82,6 +87,7 @@ func TestMetricsFollowAbortsAndBackups(t *testing.T) {
 }
 
 func TestLeaderCountsADeadGateway(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, GatewayCount: 1})
 	e.waitForMetric("ledger-0", "fedfence_ledger_disconnected_gateways 0")
 	require.NoError(t, e.KillNode("gateway-0"))

@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -27,6 +28,7 @@ func findFile(t *testing.T, pattern ...string) string {
 }
 
 func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	intact := t.TempDir()
 	require.Zero(t, e.createBackup(intact))
@@ -38,23 +40,24 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 	require.Equal(t, position, clustertest.RequireJSON[struct{ Position uint64 }](t, e.Directory, "backup", "verify", intact).Position)
 
 	flipBit := func(data []byte) []byte { return append(data[:len(data)-1:len(data)-1], data[len(data)-1]^1) }
-	replaceText := func(old, replacement string) func([]byte) []byte {
-		return func(data []byte) []byte { return bytes.Replace(data, []byte(old), []byte(replacement), 1) }
-	}
 	for _, test := range []struct {
 		pattern string
 		// change is nil to delete the file.
 		change          func([]byte) []byte
 		expectedMessage string
 	}{
-		{"records/*", flipBit, "does not match its hash"},
-		{"records/*", func(data []byte) []byte { return data[:len(data)/2] }, "does not match its hash"},
-		{"records/*", nil, "backup lacks a segment"},
-		{"models/*/*", flipBit, "the model of study 1, version 0, does not match its hash"},
-		{"models/*/*", nil, "backup lacks the model of study 1, version 0"},
-		{"manifest.json", nil, "holds no complete backup"},
-		{"manifest.json", replaceText(`"format_version": 2`, `"format_version": 3`), "has format_version 3, expected 2"},
-		{"manifest.json", replaceText(`"position": `, `"position": 1`), "its records end at position"},
+		{"*/records/*", flipBit, "does not match its checksum"},
+		{"*/records/*", func(data []byte) []byte { return data[:len(data)/2] }, "does not match its checksum"},
+		{"*/records/*", nil, "lacks the record at position 1,"},
+		{"*/models/*/*", flipBit, "does not match its checksum"},
+		{"*/models/*/*", nil, "is damaged"},
+		{"*/cluster", nil, "absent"},
+		{"*/backup.json", func(data []byte) []byte {
+			return bytes.Replace(data, []byte(`"format_version": 1`), []byte(`"format_version": 2`), 1)
+		}, "has format_version 2, expected 1"},
+		{"*/backup.json", func(data []byte) []byte {
+			return bytes.Replace(data, []byte(`"position": `), []byte(`"position": 1`), 1)
+		}, "reached position 1"},
 	} {
 		damaged, target := t.TempDir(), t.TempDir()
 		require.NoError(t, os.CopyFS(damaged, os.DirFS(intact)))
@@ -66,7 +69,7 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, test.change(data), 0o600))
 		}
 		clustertest.RequireFailure(t, test.expectedMessage, target, "backup", "verify", damaged)
-		clustertest.RequireFailure(t, test.expectedMessage, target, "restore", damaged)
+		clustertest.RequireFailure(t, test.expectedMessage, target, "restore", damaged, "--root", provision.GetRootPath(e.Directory))
 		remaining, err := fs.Glob(os.DirFS(target), "*")
 		require.NoError(t, err)
 		require.Empty(t, remaining)
@@ -76,6 +79,7 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 }
 
 func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	directory, oldData := t.TempDir(), t.TempDir()
 	clustertest.RequireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.GetCredentialPath(e.Directory, pki.RoleOperator))
@@ -100,12 +104,16 @@ func TestModelThatEveryReplicaLostDoesNotPreventABackup(t *testing.T) {
 	require.NoError(t, os.Rename(modelPath, movedPath))
 	directory := t.TempDir()
 	require.EqualValues(t, 1, clustertest.RequireJSON[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
-	clustertest.RequireJSON[any](t, t.TempDir(), "restore", directory)
+	require.EqualValues(t, 1, rehearseRestore(t, directory)["lost_model_count"])
 
 	// A replica that turns out to have the model supplies it.
 	require.NoError(t, errors.Join(e.StopNodes(), os.Rename(movedPath, modelPath)))
-	clustertest.RequireJSON[any](t, e.Directory, "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
-	require.EqualValues(t, 0, clustertest.RequireJSON[map[string]any](t, e.Directory, "backup", "verify", directory)["lost_model_count"])
+	require.EqualValues(t, 0, rehearseRestore(t, directory, provision.GetNodePath(e.Directory, "ledger-0"))["lost_model_count"])
+}
+
+// rehearseRestore returns the summary of what the sources hold.
+func rehearseRestore(t *testing.T, sources ...string) map[string]any {
+	return clustertest.RequireJSON[restoreOutput](t, t.TempDir(), append([]string{"restore"}, sources...)...).Restored
 }
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
@@ -122,7 +130,8 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 }
 
 // Only two replicas run, so both have every acknowledged entry. Neither has stored that the last one is committed.
-func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
+func TestRestoreFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
+	testprogram.RunInParallel(t)
 	lost := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	lost.createStudy(lost.Researcher, "study")
 	patients, earlierBackup := lost.enrollPatients(2), t.TempDir()
@@ -133,7 +142,7 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 	lost.waitForNewVersion()
 	lost.waitForNewVersion()
 	stopLoad()
-	clustertest.RequireFailure(t, "stop the replica first", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
+	clustertest.RequireFailure(t, "stop the replica first", t.TempDir(), "restore", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
 	require.NoError(t, lost.TerminateNode("aggregator-0"))
 	expectedAudit, err := patients[0].GetAudit(lost.Context)
 	require.NoError(t, err)
@@ -144,15 +153,14 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 
 	// A survivor that ends before the backup changes nothing.
 	require.Equal(t, clustertest.RequireJSON[any](t, lost.Directory, "backup", "verify", earlierBackup),
-		clustertest.RequireJSON[any](t, lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2")))
-	clustertest.RequireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
-	for survivor, directory := range map[string]string{"ledger-0": earlierBackup, "ledger-1": t.TempDir()} {
-		expectedFiles := hashFiles(t, lost.GetDataDirectory(survivor))
-		extended := clustertest.RequireJSON[struct{ Position uint64 }](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(lost.Directory, survivor))
-		require.Equal(t, receipt.GetPosition(), extended.Position)
+		rehearseRestore(t, earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2")))
+	clustertest.RequireFailure(t, "has no Raft log", t.TempDir(), "restore", provision.GetNodePath(lost.Directory, "aggregator-0"))
+	for survivor, otherSources := range map[string][]string{"ledger-0": {earlierBackup}, "ledger-1": nil} {
+		expectedFiles, nodeDirectory := hashFiles(t, lost.GetDataDirectory(survivor)), provision.GetNodePath(lost.Directory, survivor)
+		require.EqualValues(t, receipt.GetPosition(), rehearseRestore(t, append(otherSources, nodeDirectory)...)["position"])
 		require.Equal(t, expectedFiles, hashFiles(t, lost.GetDataDirectory(survivor)))
 
-		e := startRestoredCluster(t, directory, 1)
+		e := startRestoredCluster(t, nodeDirectory, 1, otherSources...)
 		audit, err := e.Auditor.GetPatientAudit(e.Context, patients[0].id)
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
@@ -167,6 +175,7 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 }
 
 func TestNewVolumesAreAccepted(t *testing.T) {
+	testprogram.RunInParallel(t)
 	createVolume := func() string {
 		directory := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0))

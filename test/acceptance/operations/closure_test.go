@@ -8,6 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -26,6 +27,7 @@ func (e *exchange) requireClosedAccount(p *patient) *fedfencev1.GetAuditResponse
 }
 
 func TestClosedAccountGrantsNothingAndKeepsItsHistory(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	p := e.enrollPatients(1)[0]

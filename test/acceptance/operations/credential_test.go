@@ -15,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -47,6 +48,7 @@ func requireRevoked(t *testing.T, err error) {
 }
 
 func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	path := e.issueCredential(pki.RoleResearcher, "vu-lan")
 	researcher := e.newClient(path)
@@ -130,6 +132,7 @@ func TestRevocationByNameReachesCredentialsThatTheDirectoryLacks(t *testing.T) {
 }
 
 func TestCredentialCommandsRefuseMistakes(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	existing, missing := e.issueCredential(pki.RoleAuditor, "board"), filepath.Join(t.TempDir(), "new.pem")
 	for expected, arguments := range map[string][]string{
@@ -166,6 +169,7 @@ func TestExpiredCredentialAndOutdatedClusterFileAreNamed(t *testing.T) {
 }
 
 func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	redeemCode := func(credentialPath string, beforeRedemption func()) error {
 		code := clustertest.RequireJSON[struct{ Code string }](t, e.Directory, "patient", "invite", "--credential", credentialPath).Code
@@ -183,6 +187,7 @@ func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
 }
 
 func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	start, log := history.ReadClock(), new(eventLog)

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
-	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -20,6 +20,7 @@ import (
 
 // The test rewrites the survivor's files as they are if it stops right after a large model is published.
 func TestBackupFromASurvivorDerivesAModelThatWasNotComputed(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	require.NoError(t, e.TerminateNode("ledger-2"))
 	e.createStudy(e.Researcher, "study")
@@ -44,7 +45,5 @@ func TestBackupFromASurvivorDerivesAModelThatWasNotComputed(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.WriteFile(path+"-00.derivation1", derivation, 0o600))
 
-	directory := t.TempDir()
-	clustertest.RequireJSON[struct{}](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
-	require.FileExists(t, filepath.Join(directory, fmt.Sprintf("models/%x/%x", version.GetModelHash()[:1], version.GetModelHash())))
+	require.EqualValues(t, 0, rehearseRestore(t, provision.GetNodePath(e.Directory, "ledger-0"))["lost_model_count"])
 }

@@ -50,11 +50,15 @@ func (e *exchange) createStudy(owner *client.Client, name string) {
 }
 
 func (e *exchange) createStudyWithTerms(owner *client.Client, name string, terms *fedfencev1.Terms) {
+	clustertest.CreateApprovedStudy(e.T, e.Cluster, owner, e.newStudyRequest(name, terms))
+}
+
+func (e *exchange) newStudyRequest(name string, terms *fedfencev1.Terms) *fedfencev1.CreateStudyRequest {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
 	require.NoError(e.T, err)
-	clustertest.CreateApprovedStudy(e.T, e.Cluster, owner, &fedfencev1.CreateStudyRequest{
+	return &fedfencev1.CreateStudyRequest{
 		Name: name, Terms: terms, InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
-	})
+	}
 }
 
 func (e *exchange) getStudy() *fedfencev1.Study {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -24,6 +25,7 @@ func readCSV(t *testing.T, path string) [][]string {
 }
 
 func TestInvitedPatientsEnrollAndTheOthersGetNewCodes(t *testing.T) {
+	testprogram.RunInParallel(t)
 	const patientCount, idIndex, codeIndex, linkIndex = 2500, 2, 3, 4
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	listPath, list := filepath.Join(t.TempDir(), "patients.csv"), []byte("Mã BN;Họ tên\r\n")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestStatusAndSafeToStopOutlastTheTimeoutWithoutAMajority(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	require.NoError(t, errors.Join(e.PauseNode("ledger-1"), e.PauseNode("ledger-2")))
 	waiting := clustertest.NewCommand(t, e.Directory, "member", "safe-to-stop", "ledger-0", "--wait=3m", "--timeout=1s")
@@ -38,6 +40,7 @@ func TestStatusAndSafeToStopOutlastTheTimeoutWithoutAMajority(t *testing.T) {
 }
 
 func TestConcurrentCommandsKeepEachOthersChangesOfTheClusterDirectory(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{})
 	unlock, err := provision.LockDirectory(t.Context(), e.Directory)
 	require.NoError(t, err)

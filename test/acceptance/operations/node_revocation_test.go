@@ -18,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -118,6 +119,7 @@ func TestRevocationOfEachKindOfNodeUnderLoadEndsNoMandate(t *testing.T) {
 }
 
 func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
 	revoked, ledgerURL := e.loadNode("aggregator-1"), "https://"+e.Description.Ledgers[0].Address
 	rounds := fedfencev1connect.NewRoundServiceClient(revoked.NewPeerClient(pki.RoleLedger), ledgerURL)
@@ -145,6 +147,7 @@ func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
 }
 
 func TestRevokedGatewayLosesItsRaftConnectionsAndCannotJoin(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, GatewayCount: 1})
 	var raft *tls.Conn
 	var err error
@@ -171,6 +174,7 @@ func TestRevokedGatewayLosesItsRaftConnectionsAndCannotJoin(t *testing.T) {
 }
 
 func TestReceiptsVerifyAcrossRotationsWithEitherClusterFile(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	outdatedDirectory, retiredSigner := t.TempDir(), e.loadNode("ledger-0").GetSecrets().CheckpointSigner
@@ -192,6 +196,7 @@ func TestReceiptsVerifyAcrossRotationsWithEitherClusterFile(t *testing.T) {
 }
 
 func TestStoppedReplicaAdoptsTheSecretAndEarlierCodesEnd(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	key := e.enrollPatients(1)[0].key.PublicKey()
 	earlier, err := e.Registrar.IssueEnrollmentCode(e.Context, nil, time.Hour)
@@ -215,6 +220,7 @@ func TestStoppedReplicaAdoptsTheSecretAndEarlierCodesEnd(t *testing.T) {
 }
 
 func TestOperatorCredentialAloneRotatesNothing(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	rotation, err := provision.PrepareRotation(e.Directory, nil, pki.RoleLedger, "")
 	require.NoError(t, err)
@@ -224,6 +230,7 @@ func TestOperatorCredentialAloneRotatesNothing(t *testing.T) {
 }
 
 func TestRestoreKeepsClosuresAndEndsNodeRevocations(t *testing.T) {
+	testprogram.RunInParallel(t)
 	lost := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
 	lost.createStudy(lost.Researcher, "study")
 	patients, backupDirectory := lost.enrollPatients(2), filepath.Join(t.TempDir(), "backup")
@@ -237,6 +244,7 @@ func TestRestoreKeepsClosuresAndEndsNodeRevocations(t *testing.T) {
 
 	// The restored cluster's only aggregator has the revoked name.
 	e := startRestoredCluster(t, backupDirectory, 1)
+	require.Len(t, e.Description.Predecessors[0].RetiredCheckpointKeys, 1)
 	for _, p := range patients {
 		p.Patient = e.Public.NewPatient(p.id, p.key)
 	}
@@ -249,6 +257,7 @@ func TestRestoreKeepsClosuresAndEndsNodeRevocations(t *testing.T) {
 }
 
 func TestDeviceGetsANewTokenAfterARotation(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	p := e.enrollPatients(1)[0]

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -65,6 +66,7 @@ func (s singleReplica) countMembers() int {
 const supersededState = "waiting for a leader: this replica has served from another copy of its node directory"
 
 func TestOriginalThatHasRunWaitsForAdmittedMembers(t *testing.T) {
+	testprogram.RunInParallel(t)
 	s := startSingleReplica(t)
 	s.restartUntil(s.installCopy, "")
 
@@ -81,6 +83,7 @@ func TestOriginalThatHasRunWaitsForAdmittedMembers(t *testing.T) {
 }
 
 func TestOriginalWithLearnersIsSupersededBeforeTheirPromotion(t *testing.T) {
+	testprogram.RunInParallel(t)
 	for _, startsOriginalMoreOften := range []bool{false, true} {
 		t.Run(fmt.Sprintf("startsOriginalMoreOften=%t", startsOriginalMoreOften), func(t *testing.T) {
 			s, address := startSingleReplica(t), clustertest.ReserveAddresses(t, 1)[0]

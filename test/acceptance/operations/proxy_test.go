@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,9 +35,10 @@ func (e *exchange) startProxy(nginxPath string, server protocol.Server) protocol
 	shipped, err := os.ReadFile("../../../deploy/nginx/fedfence.conf")
 	require.NoError(e.T, err)
 	require.Contains(e.T, string(shipped), "listen 7410 ")
-	require.Contains(e.T, string(shipped), "proxy_pass 10.0.0.10:7410;")
+	nodeAddresses := regexp.MustCompile(`10\.0\.0\.1\d:7410`)
+	require.Len(e.T, nodeAddresses.FindAll(shipped, -1), 4)
 	config := "daemon off; master_process off; pid nginx.pid; events {}\n" +
-		strings.NewReplacer("listen 7410", "listen "+address, "10.0.0.10:7410", server.Address).Replace(string(shipped))
+		strings.Replace(nodeAddresses.ReplaceAllLiteralString(string(shipped), server.Address), "listen 7410", "listen "+address, 1)
 	if _, err := os.Stat(debianStreamModule); err == nil {
 		config = fmt.Sprintf("load_module %s;\n%s", debianStreamModule, config)
 	}
@@ -47,6 +49,7 @@ func (e *exchange) startProxy(nginxPath string, server protocol.Server) protocol
 }
 
 func TestClientsBehindNginxTrainAndLearnOfRevocations(t *testing.T) {
+	testprogram.RunInParallel(t)
 	nginxPath := testprogram.RequireProgram(t, "nginx")
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
 	proxied := *e.Description

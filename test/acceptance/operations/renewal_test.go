@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestOperatorWhoWasOnceRevokedRenewsTheOwnCredential(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	clustertest.RequireOutput(t, e.Directory, "credential", "revoke", "operator", "alice", "--unlisted", "--yes")
 	path := e.issueCredential(pki.RoleOperator, "alice")
@@ -33,6 +35,7 @@ func TestOperatorWhoWasOnceRevokedRenewsTheOwnCredential(t *testing.T) {
 }
 
 func TestRenewalOfTheOwnExpiredCredentialRegistersItself(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	path := e.issueCredential(pki.RoleOperator, "alice")
 	clustertest.RequireOutput(t, e.Directory, "credential", "renew", path, "--expires", "3s")
@@ -46,6 +49,7 @@ func TestRenewalOfTheOwnExpiredCredentialRegistersItself(t *testing.T) {
 }
 
 func TestRotationIsRefusedInACopyThatLacksARenewal(t *testing.T) {
+	testprogram.RunInParallel(t)
 	e, savedCopy := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), t.TempDir()
 	names := []string{"aggregator-0", "ledger-0"}
 	for _, name := range names {

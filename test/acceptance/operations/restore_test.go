@@ -11,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -20,21 +21,34 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+type restoreOutput struct {
+	ID            string
+	IsLogComplete bool `json:"log_complete"`
+	KeepsMandates bool `json:"mandates_kept"`
+	Reasons       []string
+	Restored      map[string]any
+}
+
+func planAddressFlags(t *testing.T, ledgerCount, aggregatorCount int) (flags []string) {
+	nodes, err := provision.PlanNodes(ledgerCount, aggregatorCount, clustertest.NewPortPool(t).ReserveAddress)
+	require.NoError(t, err)
+	for _, planned := range nodes {
+		flags = append(flags, "--"+string(planned.Role)+"-address", strings.TrimSuffix(planned.Address+","+planned.PeerAddress, ","))
+	}
+	return flags
+}
+
 func (e *exchange) createBackup(directory string) (position uint64) {
 	return clustertest.RequireJSON[struct{ Position uint64 }](e.T, e.Directory, "backup", directory).Position
 }
 
 // startRestoredCluster restores a backup with one aggregator, and starts the new cluster.
 func startRestoredCluster(t *testing.T, backupDirectory string, ledgerCount int, arguments ...string) *exchange {
-	nodes, err := provision.PlanNodes(ledgerCount, 1, clustertest.NewPortPool(t).ReserveAddress)
-	require.NoError(t, err)
-	arguments = append(arguments, "--aggregator-address", nodes[ledgerCount].Address+","+nodes[ledgerCount].PeerAddress)
-	for _, ledger := range nodes[:ledgerCount] {
-		arguments = append(arguments, "--ledger-address", ledger.Address)
-	}
 	directory := t.TempDir()
-	clustertest.RequireJSON[any](t, directory, append([]string{"restore", backupDirectory}, arguments...)...)
-	return startExchange(t, localcluster.Options{Directory: directory})
+	clustertest.RequireJSON[any](t, directory, slices.Concat([]string{"restore", backupDirectory}, arguments, planAddressFlags(t, ledgerCount, 1))...)
+	e := startExchange(t, localcluster.Options{Directory: directory})
+	clustertest.ReopenRestoredCluster(t, directory)
+	return e
 }
 
 func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
@@ -131,6 +145,7 @@ func removeLostEvents(events []history.Event, backedUp []*fedfencev1.Record) []h
 }
 
 func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
+	testprogram.RunInParallel(t)
 	original := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	original.createStudy(original.Researcher, "kept")
 	identityPath, firstBackup, secondBackup := filepath.Join(t.TempDir(), "patient.json"), t.TempDir(), t.TempDir()

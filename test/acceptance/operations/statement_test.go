@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestEachStatementWithAVietnameseTitleHasAByteOrderMark(t *testing.T) {
+	testprogram.RunInParallel(t)
 	const title = "Phát hiện rối loạn nhịp tim"
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	p := e.enrollPatients(1)[0]

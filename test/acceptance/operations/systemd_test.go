@@ -7,10 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 )
 
 // A process can read the files of another with the same user through /proc, whatever paths its unit hides.
 func TestEachServiceHasItsOwnUser(t *testing.T) {
+	testprogram.RunInParallel(t)
 	declarations, err := os.ReadFile("../../../deploy/sysusers.conf")
 	require.NoError(t, err)
 	paths, err := filepath.Glob("../../../deploy/systemd/*.service")

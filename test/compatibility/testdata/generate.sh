@@ -188,5 +188,9 @@ kill -KILL "${ledger_ids[2]}" $store_id
 kill "${ledger_ids[@]:0:2}"
 wait
 rm cluster/nodes/*/object-store.json
+# A replica without segments gives a backup with a snapshot and a tail.
+cp -r cluster/nodes/ledger-2 .survivor
+rm -r .survivor/data/state/segments
+fedfence backup extend snapshot-backup .survivor
 if fedfence patient revoke pending.json blood-pressure --timeout 100ms; then exit 1; fi
 tar --exclude ballast --exclude '*.lock' --owner 0 --group 0 --sort name -cf - -- * | xz -9e > "$archive"

@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -29,11 +30,14 @@ const (
 type Cluster struct {
 	*localcluster.Cluster
 
-	trace                                   *trace.Trace
-	program                                 string
-	ledgers, gateways, aggregators, revoked []*node
-	setPeak                                 func(bool)
-	operator                                *client.Client
+	trace                                              *trace.Trace
+	options                                            Options
+	ports                                              freeport.Pool
+	ledgers, gateways, aggregators, witnesses, revoked []*node
+	// outages are those of the current scenario.
+	outages  []trace.Outage
+	setPeak  func(bool)
+	operator *client.Client
 	// corruptedNames has a key for each node that may exit, because its files were corrupted.
 	corruptedNames sync.Map
 	// heals ends the network faults that are in effect.
@@ -45,30 +49,49 @@ type node struct {
 	isStopped bool
 }
 
-// StartCluster creates a cluster in directory, which must not exist. The caller must call KillNodesAndCheckLogs.
-func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount, gatewayCount int) (_ *Cluster, err error) {
+// Options describe a cluster.
+type Options struct {
+	// Program is the fedfence binary. Directory must not exist.
+	Program, Directory        string
+	LedgerCount, GatewayCount int
+	// SiteRoundTrip, unless it is 0, divides the nodes among three sites at that distance.
+	SiteRoundTrip time.Duration
+	// ArchiveDirectory, unless it is empty, is the absolute path of the log archive.
+	ArchiveDirectory string
+	HasWitness       bool
+}
+
+// StartCluster creates a cluster. The caller must call KillNodesAndCheckLogs.
+func StartCluster(ctx context.Context, t *trace.Trace, options Options) (*Cluster, error) {
+	c := &Cluster{trace: t, options: options}
+	err := c.startNodes(ctx)
+	if err != nil && c.Cluster != nil {
+		c.KillNodesAndCheckLogs()
+	}
+	return c, err
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	c := &Cluster{trace: t, program: program}
-	c.Cluster, err = localcluster.StartNodes(ctx, localcluster.Options{
-		Executable: program, Directory: directory, LedgerCount: ledgerCount, AggregatorCount: aggregatorCount, GatewayCount: gatewayCount,
-		Proxies: t.HasFaultSchedule, RestartOnExit: true, OnRestart: c.recordExit,
+	started, err := localcluster.StartNodes(ctx, localcluster.Options{
+		Executable: c.options.Program, Directory: c.options.Directory, Ports: &c.ports,
+		LedgerCount: c.options.LedgerCount, AggregatorCount: aggregatorCount, GatewayCount: c.options.GatewayCount,
+		Witness: c.options.HasWitness, Topology: c.options.newTopology(), ConfigureDirectory: c.options.configureArchive,
+		Proxies: c.trace.HasFaultSchedule, RestartOnExit: true, OnRestart: c.recordExit,
 		// With no memory budget, the first aggregator retains its updates on disk.
 		NodeArguments: map[string][]string{"aggregator-0": {"--memory-budget-mib", "0"}},
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
+	c.Cluster = started
 	c.ledgers, c.gateways = newNodes(c.ListNodes(pki.RoleLedger)), newNodes(c.ListGateways())
-	c.aggregators = newNodes(c.ListNodes(pki.RoleAggregator))
-	if err = c.connectOperator(); err == nil {
-		err = c.waitForRecovery(ctx)
+	c.aggregators, c.witnesses = newNodes(c.ListNodes(pki.RoleAggregator)), newNodes(c.ListNodes(pki.RoleWitness))
+	if err := c.connectOperator(); err != nil {
+		return err
 	}
-	if err != nil {
-		c.KillNodesAndCheckLogs()
-		return nil, err
-	}
-	return c, nil
+	return c.waitForRecovery(ctx)
 }
 
 func newNodes(names []string) (nodes []*node) {
@@ -103,6 +126,8 @@ func (c *Cluster) recordError(err error) {
 
 func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.gateways, c.aggregators) }
 
+func (c *Cluster) getNodesAndWitnesses() []*node { return slices.Concat(c.getNodes(), c.witnesses) }
+
 // addGateways puts the gateways on one side of a partition, so that they cannot relay across it.
 func (c *Cluster) addGateways(side []*node) []*node { return slices.Concat(side, c.gateways) }
 
@@ -126,6 +151,7 @@ func (c *Cluster) startWithClockOffset(offset time.Duration, nodes ...*node) {
 
 // stopNodes calls stop for all nodes at once, and waits until they have exited.
 func (c *Cluster) stopNodes(stop func(name string) error, nodes ...*node) {
+	c.beginOutages(nodes...)
 	var waiters sync.WaitGroup
 	for _, n := range nodes {
 		n.isStopped = true
@@ -140,8 +166,14 @@ func signalNodes(signal func(name string) error, nodes ...*node) {
 	}
 }
 
+func (c *Cluster) pauseNodes(nodes ...*node) {
+	c.beginOutages(nodes...)
+	signalNodes(c.PauseNode, nodes...)
+}
+
 // blockTraffic stalls what senders send to receivers, until healNetwork.
 func (c *Cluster) blockTraffic(senders, receivers []*node) {
+	c.beginLinkOutage(senders, receivers)
 	heal, err := c.BlockTraffic(listNames(senders), listNames(receivers))
 	if c.recordError(err); err == nil {
 		c.heals = append(c.heals, heal)
@@ -190,7 +222,12 @@ func (c *Cluster) waitForRecovery(ctx context.Context) error {
 
 // KillNodesAndCheckLogs kills the nodes, and records an incident for each log that holds a patient ID.
 func (c *Cluster) KillNodesAndCheckLogs() {
-	nodes := slices.Concat(c.getNodes(), c.revoked)
+	defer c.ports.ReleaseAddresses()
+	c.killNodesAndCheckLogs()
+}
+
+func (c *Cluster) killNodesAndCheckLogs() {
+	nodes := slices.Concat(c.getNodesAndWitnesses(), c.revoked)
 	c.stopNodes(c.KillNode, nodes...)
 	c.recordError(c.StopNodes())
 	for _, n := range nodes {

@@ -51,6 +51,7 @@ func listLastingScenarios() (lasting []scenario) {
 }
 
 func (f *injection) delayLinks(target *node) {
+	f.beginOutages(target)
 	heal, err := f.DelayNode(target.Name, distantDelay)
 	if f.err = err; err == nil {
 		defer heal()
@@ -64,7 +65,7 @@ func (f *injection) delayLinks(target *node) {
 
 func (f *injection) throttleNode(target *node) {
 	f.sustainLastingFault(0, func() {
-		signalNodes(f.PauseNode, target)
+		f.pauseNodes(target)
 		time.Sleep(slowPauseTime)
 		signalNodes(f.ResumeNode, target)
 		time.Sleep(slowRunTime)

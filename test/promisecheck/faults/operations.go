@@ -15,11 +15,23 @@ import (
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
 
+// gatewayCutDuration exceeds the checker's bound on the delay of a write, so writes must reach the voters.
+const gatewayCutDuration = 15 * time.Second
+
 // operationScenarios inject faults into gateways, segments, rotations of secrets and peak traffic.
 var operationScenarios = []scenario{
 	{"kill-gateway", func(f *injection) { f.killNodes(f.gateways...); f.sustainFault(nil) }},
-	{"pause-gateway", func(f *injection) { signalNodes(f.PauseNode, f.gateways...); f.sustainFault(nil) }},
+	{"pause-gateway", func(f *injection) { f.pauseNodes(f.gateways...); f.sustainFault(nil) }},
 	{"partition-gateway", func(f *injection) { f.partitionNodes(f.gateways, f.ledgers); f.sustainFault(f.gateways) }},
+	{"cut-outbound-of-gateway", func(f *injection) {
+		f.blockTraffic(f.gateways, f.ledgers)
+		f.sustainFaultFor(gatewayCutDuration, f.gateways, false)
+	}},
+	{"cut-inbound-of-gateway", func(f *injection) {
+		f.blockTraffic(f.ledgers, f.gateways)
+		f.sustainFaultFor(gatewayCutDuration, f.gateways, false)
+	}},
+	{"stall-gateway", func(f *injection) { f.pauseNodes(f.gateways...); f.sustainFaultFor(gatewayCutDuration, nil, false) }},
 	{"wipe-gateway", func(f *injection) { f.restartWithChange(f.wipeData, f.gateways...); f.sustainFault(nil) }},
 	{"roll-back-gateway", func(f *injection) { f.rollBackDisks(f.gateways) }},
 	{"corrupt-segments", func(f *injection) {
@@ -54,19 +66,24 @@ const segmentDirectory = "state/segments"
 
 // UpgradeNodes follows "Rolling upgrade" of docs/operators.md, with a fault in each mix of releases.
 func (c *Cluster) UpgradeNodes(ctx context.Context, program string, seed uint64) error {
-	c.program = program
+	c.options.Program = program
 	random := rand.New(rand.NewPCG(seed, 1))
+	var upgraded []*node
 	for i, n := range c.getNodes() {
 		time.Sleep(3 * time.Second)
+		c.beginOutages(n)
 		if err := c.UpgradeNode(n.Name, program); err != nil {
 			return err
 		}
+		upgraded = append(upgraded, n)
+		c.recordMirrorStarts(upgraded)
 		name := upgradeFaultNames[i%len(upgradeFaultNames)]
 		if i == len(c.ledgers)+len(c.gateways)-1 {
 			name = "kill-all" // It races with the entry that raises the cluster version.
 		} else if err := c.waitForRecovery(ctx); err != nil {
 			return err
 		}
+		c.endOutages()
 		if err := c.runScenario(ctx, scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })], random); err != nil {
 			return fmt.Errorf("after the upgrade of %s: %w", n.Name, err)
 		}
@@ -91,7 +108,7 @@ func (c *Cluster) UseObjectStore(ctx context.Context, settingsPath string) error
 }
 
 func (c *Cluster) runCommand(arguments ...string) error {
-	if output, err := exec.Command(c.program, append(arguments, "--cluster", c.Directory)...).CombinedOutput(); err != nil {
+	if output, err := exec.Command(c.options.Program, append(arguments, "--cluster", c.options.Directory)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w: %s", arguments, err, output)
 	}
 	return nil
@@ -100,6 +117,7 @@ func (c *Cluster) runCommand(arguments ...string) error {
 // revokeFirstNode removes the node from group, and leaves it running as a stolen one would be. It must never serve again.
 func (f *injection) revokeFirstNode(group *[]*node) {
 	target := (*group)[0]
+	f.beginOutages(target)
 	if f.err = f.runCommand("node", "revoke", target.Name, "--yes"); f.err != nil {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -52,9 +53,9 @@ var scenarios = []scenario{
 		f.recordFault(trace.Fault{Begin: begin, NoMajority: true})
 	}},
 	{"terminate-leader-and-aggregator", func(f *injection) { f.stopNodes(f.TerminateNode, f.ledgers[0], f.aggregators[0]); f.sustainFault(nil) }},
-	{"pause-minority", func(f *injection) { signalNodes(f.PauseNode, f.minority...); f.sustainFault(nil) }},
+	{"pause-minority", func(f *injection) { f.pauseNodes(f.minority...); f.sustainFault(nil) }},
 	{"pause-majority", func(f *injection) {
-		signalNodes(f.PauseNode, f.listOtherReplicas(f.minority)...)
+		f.pauseNodes(f.listOtherReplicas(f.minority)...)
 		f.sustainMajorityLoss()
 	}},
 	{"kill-aggregator", func(f *injection) { f.killNodes(f.aggregators[0]); f.sustainFault(nil) }},
@@ -63,7 +64,7 @@ var scenarios = []scenario{
 		f.startStoppedNodes(f.aggregators...)
 		f.sustainFault(nil)
 	}},
-	{"pause-aggregator", func(f *injection) { signalNodes(f.PauseNode, f.aggregators[0]); f.sustainFault(nil) }},
+	{"pause-aggregator", func(f *injection) { f.pauseNodes(f.aggregators[0]); f.sustainFault(nil) }},
 	{"partition-minority", func(f *injection) {
 		isolated := slices.Concat(f.minority, f.gateways, f.aggregators[:1])
 		f.partitionNodes(isolated, slices.Concat(f.listOtherReplicas(f.minority), f.aggregators[1:]))
@@ -107,31 +108,43 @@ var scenarios = []scenario{
 	{"clock-behind", func(f *injection) { f.offsetClocks(-time.Hour) }},
 }
 
-// gainedTurnCounts has the turns that a device may gain in each scenario: one if all aggregators
-// restart, and one at each aggregator if they cannot reach each other.
-var gainedTurnCounts = map[string]int{
-	"kill-all": 1, "restart-all-aggregators": 1, "roll-back-with-stale-peers": 1, "wipe-with-stale-peers": 1, "revoke-then-kill-all": 1,
-	"partition-minority": aggregatorCount, "partition-aggregators": aggregatorCount, "pause-aggregator": aggregatorCount,
-	"revoke-aggregator": aggregatorCount, "overlap": aggregatorCount, "overlap-with-disk-loss": aggregatorCount,
-	"lasting-cut-aggregator-and-aggregator": aggregatorCount, "lasting-cut-aggregator-to-aggregator": aggregatorCount,
+// Schedule selects the faults of a run.
+type Schedule struct {
+	Seed      uint64
+	PassCount int
+	// Filter must match the name of a fault.
+	Filter *regexp.Regexp
+	// ShardCount runs with one seed and every ShardIndex divide the faults among them. Each has the final ones.
+	ShardIndex, ShardCount int
+	// EndsWithRestore replaces the revocations of nodes with the loss of every ledger disk. It ignores Filter.
+	EndsWithRestore bool
 }
 
-// InjectFaults runs the scenarios whose names contain filter, in an order that seed
-// determines, passCount times, then the lasting faults, and then revokes nodes. setPeak starts and ends peak traffic.
-func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string, setPeak func(bool)) error {
+// InjectFaults runs the scenarios in an order that the seed determines, then the lasting
+// faults, and then revokes nodes or restores the cluster. setPeak starts and ends peak traffic.
+func (c *Cluster) InjectFaults(ctx context.Context, options Schedule, setPeak func(bool)) error {
 	c.setPeak = setPeak
-	random := rand.New(rand.NewPCG(seed, 0))
-	var schedule []scenario
-	for range passCount {
-		pass := slices.Concat(scenarios, recoveryScenarios, operationScenarios)
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	var candidates []scenario
+	for range options.PassCount {
+		pass := slices.Concat(scenarios, recoveryScenarios, operationScenarios, mirrorScenarios, siteScenarios, archiveScenarios, witnessScenarios)
 		shuffleElements(random, pass)
-		schedule = append(schedule, pass...)
+		candidates = append(candidates, pass...)
 	}
-	schedule = slices.DeleteFunc(slices.Concat(schedule, listLastingScenarios(), revocationScenarios), func(s scenario) bool {
-		return !strings.Contains(s.name, filter) || len(c.gateways) == 0 && strings.HasSuffix(s.name, "-gateway")
-	})
+	isOmitted := func(s scenario) bool { return !options.Filter.MatchString(s.name) || !c.hasTargetOf(s.name) }
+	var schedule []scenario
+	for index, next := range slices.DeleteFunc(append(candidates, listLastingScenarios()...), isOmitted) {
+		if index%options.ShardCount == options.ShardIndex {
+			schedule = append(schedule, next)
+		}
+	}
+	if options.EndsWithRestore {
+		schedule = append(schedule, restoreScenario)
+	} else {
+		schedule = append(schedule, slices.DeleteFunc(slices.Clone(revocationScenarios), isOmitted)...)
+	}
 	if len(schedule) == 0 {
-		return fmt.Errorf("no fault name contains %q", filter)
+		return fmt.Errorf("no fault name matches %q", options.Filter)
 	}
 	for _, next := range schedule {
 		if err := c.runScenario(ctx, next, random); err != nil {
@@ -139,6 +152,14 @@ func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, 
 		}
 	}
 	return nil
+}
+
+// hasTargetOf reports whether the cluster has the optional part that a scenario's name ends with.
+func (c *Cluster) hasTargetOf(name string) bool {
+	isPresent, isOptional := map[string]bool{
+		"gateway": len(c.gateways) > 0, "site": c.options.SiteRoundTrip > 0, "archive": c.options.ArchiveDirectory != "", "witness": c.options.HasWitness,
+	}[name[strings.LastIndex(name, "-")+1:]]
+	return isPresent || !isOptional
 }
 
 // runScenario injects a fault, ends it, and waits for the recovery.
@@ -151,16 +172,12 @@ func (c *Cluster) runScenario(ctx context.Context, next scenario, random *rand.R
 		Cluster: c, name: next.name, random: random,
 		minority: ledgers[:minorityCount], majority: ledgers[:minorityCount+1], anyMinority: ledgers[offset:][:minorityCount],
 	}
-	begin := c.trace.GetElapsedTime()
 	next.inject(f)
 	c.healNetwork()
-	signalNodes(c.ResumeNode, c.getNodes()...)
-	c.startStoppedNodes(c.getNodes()...)
-	err := errors.Join(f.err, c.waitForRecovery(ctx))
-	if count := gainedTurnCounts[next.name]; count > 0 {
-		trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Disruption{Begin: begin, End: c.trace.GetElapsedTime(), MaxGainedTurnCount: count})
-	}
-	if err != nil {
+	signalNodes(c.ResumeNode, c.getNodesAndWitnesses()...)
+	c.startStoppedNodes(c.getNodesAndWitnesses()...)
+	defer c.endOutages()
+	if err := errors.Join(f.err, c.waitForRecovery(ctx)); err != nil {
 		return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
 	}
 	return nil
@@ -265,7 +282,7 @@ func (f *injection) overlapFaults(diskTargets []*node) {
 		case percent < 40:
 			f.restartWithChange(keepData, target)
 		case percent < 50:
-			signalNodes(f.PauseNode, target)
+			f.pauseNodes(target)
 		case percent < 60:
 			if receiver := selectRandomElement(f.random, nodes); receiver != target {
 				f.blockTraffic([]*node{target}, []*node{receiver})

@@ -25,13 +25,11 @@ type uploadKey struct {
 func (c *checker) checkAggregates() {
 	// candidates holds the distinct valid updates that an aggregator may have kept.
 	candidates := map[uploadKey][]trace.Upload{}
-	accepted := map[uploadKey]bool{}
 	for _, upload := range c.Uploads {
 		key := uploadKey{upload.Study, upload.Mandate, upload.Round}
 		if upload.Defect != "" || upload.Outcome == trace.Refused && upload.AttemptCount == 1 {
 			continue
 		}
-		accepted[key] = accepted[key] || upload.Outcome == trace.Succeeded
 		if !slices.ContainsFunc(candidates[key], func(other trace.Upload) bool { return other.Seed == upload.Seed }) {
 			candidates[key] = append(candidates[key], upload)
 		}
@@ -47,7 +45,6 @@ func (c *checker) checkAggregates() {
 				c.expectCondition("P6/contributor-uploaded", candidates[key] != nil,
 					"study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
 				choices = append(choices, candidates[key])
-				delete(accepted, key)
 			}
 			switch {
 			case version.GetQueryKind() != "":
@@ -56,17 +53,6 @@ func (c *checker) checkAggregates() {
 				c.checkPrivateModel(s, version, selectFirstChoices(choices))
 			default:
 				c.checkExactModel(s, version, choices)
-			}
-		}
-	}
-	for key, isAccepted := range accepted {
-		s := c.studies[key.study]
-		round, m := getElement(s.rounds, key.round-1), getElement(s.mandates, uint64(key.mandate))
-		if isAccepted && m != nil && round.GetState() == v1.RoundState_ROUND_STATE_PUBLISHED {
-			if m.coversRound(round, round.GetEndPosition(), round.GetEndTimeMs()) {
-				c.report.Counts["updates/accepted-then-lost"]++
-			} else {
-				c.report.Counts["updates/accepted-then-fenced"]++
 			}
 		}
 	}
@@ -127,7 +113,7 @@ func matchesAnyChoice(choices [][]trace.Upload, selected []trace.Upload, matches
 	})
 }
 
-// computeWeightCap implements "Clipping and weights" of docs/training.md.
+// computeWeightCap implements "Clipping and weights" of docs/reference/training.md.
 func computeWeightCap(uploads []trace.Upload, maxShare float64) uint32 {
 	for weightCap := uint32(1 << 16); ; weightCap /= 2 {
 		var total float64
@@ -143,8 +129,8 @@ func computeWeightCap(uploads []trace.Upload, maxShare float64) uint32 {
 	}
 }
 
-// computeModel implements "The aggregate" of docs/architecture.md and "Server
-// optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
+// computeModel implements "The aggregate" of docs/reference/architecture.md and "Server
+// optimizers" of docs/reference/training.md. The float64 conversions prevent fused multiply-add instructions.
 func computeModel(s *study, version *v1.Version, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
 	config := version.GetConfig()
 	sums, maxExponent := make([]int64, s.GetParameterCount()), uint8(config.GetMaxScaleExponent())
@@ -181,9 +167,13 @@ func computeModel(s *study, version *v1.Version, parent []byte, uploads []trace.
 	for i, sum := range sums {
 		change := float64(float64(sum)*step) / float64(totalWeight)
 		if adam != nil {
+			increment, minDivisor := float64((1-adam.GetBeta2())*float64(change*change)), 0.0
+			if adam.GetDampsReversals() {
+				increment, minDivisor = max(0, float64(-change*update(count+i, 1, 0))), math.Abs(float64(float32(change)))
+			}
 			first := update(count+i, adam.GetBeta1(), float64((1-adam.GetBeta1())*change))
-			second := update(2*count+i, adam.GetBeta2(), float64((1-adam.GetBeta2())*float64(change*change)))
-			change = float64(learningRate*first) / (math.Sqrt(second) + adam.GetTau())
+			second := update(2*count+i, adam.GetBeta2(), increment)
+			change = float64(learningRate*first) / max(minDivisor, math.Sqrt(second)+adam.GetTau())
 		}
 		update(i, 1, change)
 	}

@@ -93,6 +93,10 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 				contributions = append(contributions, contribution)
 				expected.ContributionCount++
 				expected.Earned += contribution.GetCompensation()
+				// A replica of an earlier release omits the time.
+				if expected.State == v1.MandateState_MANDATE_STATE_ACTIVE && (audit.FirstSend >= c.UpgradeEnd || actual.GetLastContributionTimeMs() != 0) {
+					expected.LastContributionTimeMs = contribution.GetPublishTimeMs()
+				}
 			}
 		}
 		c.expectCondition("audit/mandates", proto.Equal(actual, expected), "audit by %s at position %d has mandate %v, expected %v", audit.Server, position, actual, expected)

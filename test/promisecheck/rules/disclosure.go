@@ -17,7 +17,7 @@ func (s *study) revealsEligibility() bool {
 	return terms.Privacy.Charge > 0 && len(terms.Criteria) > 0
 }
 
-// checkEstimate implements "Who takes part" of docs/privacy.md. An aggregator of an earlier release draws no estimate.
+// checkEstimate implements "Who takes part" of docs/reference/privacy.md. An aggregator of an earlier release draws no estimate.
 func (c *checker) checkEstimate(round *v1.Round, version *v1.Version) {
 	estimate, limits, config := version.GetContributorEstimate(), round.GetTerms().GetPrivacy(), version.GetConfig()
 	if estimate == nil && (!round.GetEstimatesCount() || round.GetOpenTimeMs() < c.ConvertToUnixMs(c.UpgradeEnd)) {

@@ -22,6 +22,8 @@ type ledger struct {
 	revokedNodes []string
 	// ledgerRotations are the records that replaced the checkpoint key.
 	ledgerRotations []*v1.Record
+	// restore is nil unless the cluster was restored.
+	restore *v1.Record
 }
 
 type patient struct {

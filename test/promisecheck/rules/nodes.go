@@ -34,6 +34,9 @@ func (c *checker) applyNodeRecord(record *v1.Record) {
 
 // getCheckpointKey returns the only key that may sign a tree of treeSize records.
 func (c *checker) getCheckpointKey(treeSize uint64) (string, error) {
+	if c.restore != nil && c.restore.GetPosition() <= treeSize {
+		return c.RestoredCheckpointKey, nil
+	}
 	for _, record := range slices.Backward(c.ledgerRotations) {
 		if record.GetPosition() > treeSize {
 			continue
@@ -61,7 +64,9 @@ func (c *checker) checkReplicas() {
 		c.expectCondition("segments/all-copies",
 			status != nil && !status.GetModelsMissing() && copyCount == status.GetSegmentCount() && status.GetLostModelCount()+status.GetLostSegmentCount() == 0,
 			"%s lacks models or segments after the last fault: %v", replica.Name, status)
-		if rotation := getElement(c.ledgerRotations, uint64(len(c.ledgerRotations))-1).GetCommand().GetRotateSecret(); rotation != nil {
+		// A restore creates new secrets, of generation 0.
+		if record := getElement(c.ledgerRotations, uint64(len(c.ledgerRotations))-1); record != nil && record.GetPosition() >= c.restore.GetPosition() {
+			rotation := record.GetCommand().GetRotateSecret()
 			c.expectCondition("nodes/secret-is-adopted", status.GetSecretGeneration() == rotation.GetGeneration(),
 				"%s has secret_generation %d, expected %d", replica.Name, status.GetSecretGeneration(), rotation.GetGeneration())
 		}

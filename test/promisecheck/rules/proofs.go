@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
@@ -45,7 +46,7 @@ func (c *checker) checkProofs() {
 }
 
 // verifyProof checks a c2sp.org/tlog-proof file: both signatures, that the
-// checkpoint is recent, and that it includes the final log's record.
+// checkpoint is recent or cosigned, and that it includes the final log's record.
 func (c *checker) verifyProof(proof trace.Proof) (*v1.ReceiptContent, error) {
 	head, signedCheckpoint, _ := strings.Cut(proof.File, "\n\n")
 	lines := strings.Split(head, "\n")
@@ -63,19 +64,20 @@ func (c *checker) verifyProof(proof trace.Proof) (*v1.ReceiptContent, error) {
 	if _, err := fmt.Sscanf(signedCheckpoint, "%s\n%d\n%s\n", &origin, &size, &root); err != nil {
 		return nil, err
 	}
-	key, keyErr := c.getCheckpointKey(size)
-	verifier, err := note.NewVerifier(key)
-	if err := errors.Join(keyErr, err); err != nil {
+	isCosigned := c.Witness != nil && c.Witness.CheckCosignatures(signedCheckpoint).IsCosigned
+	verifiers, err := c.listVerifiers(size, isCosigned, proof.Reply)
+	if err != nil {
 		return nil, err
 	}
-	extra, extraErr := note.Open(decode(strings.TrimPrefix(lines[1], "extra ")), note.VerifierList(verifier))
-	_, err = note.Open([]byte(signedCheckpoint), note.VerifierList(verifier))
+	extra, extraErr := note.Open(decode(strings.TrimPrefix(lines[1], "extra ")), verifiers)
+	_, err = note.Open([]byte(signedCheckpoint), verifiers)
 	if err := errors.Join(extraErr, err); err != nil {
 		return nil, err
 	}
 	content, record := new(v1.ReceiptContent), new(v1.Record)
 	contentErr := proto.Unmarshal(decode(strings.TrimPrefix(extra.Text, "fedfence/receipt/1\n")), content)
-	if proto.Unmarshal(content.GetRecord(), record) != nil || !proto.Equal(record, c.getRecord(proof.Position)) || size < c.getKnownPosition(proof.FirstSend) {
+	isStale := size < c.getKnownPosition(proof.FirstSend) && !isCosigned
+	if proto.Unmarshal(content.GetRecord(), record) != nil || !proto.Equal(record, c.getRecord(proof.Position)) || isStale {
 		return nil, fmt.Errorf("file has another record than the log, or the stale tree size %d", size)
 	}
 	hashes := make([]tlog.Hash, len(lines)-2)
@@ -84,6 +86,26 @@ func (c *checker) verifyProof(proof trace.Proof) (*v1.ReceiptContent, error) {
 	}
 	path, rootHash := hashes[:len(hashes)-1], hashes[len(hashes)-1]
 	return content, errors.Join(failure, contentErr, tlog.CheckRecord(path, int64(size), rootHash, int64(proof.Position-1), tlog.RecordHash(content.GetRecord())))
+}
+
+// listVerifiers returns the key of treeSize. A cosigned checkpoint can be older than the server's state, and may have any key that replaced that one before reply.
+func (c *checker) listVerifiers(treeSize uint64, isCosigned bool, reply time.Duration) (note.Verifiers, error) {
+	sizes := []uint64{treeSize}
+	for _, rotation := range c.ledgerRotations {
+		if position := rotation.GetPosition(); isCosigned && position > treeSize && c.mayPrecede(position, reply) {
+			sizes = append(sizes, position)
+		}
+	}
+	var verifiers []note.Verifier
+	for _, size := range sizes {
+		key, keyErr := c.getCheckpointKey(size)
+		verifier, err := note.NewVerifier(key)
+		if err := errors.Join(keyErr, err); err != nil {
+			return nil, err
+		}
+		verifiers = append(verifiers, verifier)
+	}
+	return note.VerifierList(verifiers...), nil
 }
 
 func computeLeafHash(record *v1.Record) []byte {

@@ -38,7 +38,7 @@ func parseQuerySums(model []byte) []float64 {
 	return result.Sums
 }
 
-// sumQueryValues implements "Queries" of docs/device-protocol.md.
+// sumQueryValues implements "Queries" of docs/reference/device-protocol.md.
 func sumQueryValues(uploads []trace.Upload, valueCount int, isPrivate bool) []float64 {
 	sums, digitCount, unit := make([]float64, valueCount), trace.DigitCount, float64(1<<30)
 	if isPrivate {

@@ -30,6 +30,7 @@ func (c *checker) replayLog() {
 			c.expectCondition("ledger/dense-positions", record.GetPosition() == previous.GetPosition()+1, "position %d follows %d", record.GetPosition(), previous.GetPosition())
 			c.expectCondition("time/nondecreasing", record.GetTimeMs() >= previous.GetTimeMs(), "time_ms decreases at position %d", record.GetPosition())
 		}
+		c.applyRestore(record.Record)
 		c.applyNodeRecord(record.Record)
 		c.applyRegistrarRecord(record.Record)
 		c.applyConsentRecord(record.Record)
@@ -77,6 +78,14 @@ func (c *checker) applyConsentRecord(record *v1.Record) {
 		})
 	case *protocol.Grant:
 		c.applyGrant(record, p, payload)
+	case *protocol.NamedRevocation:
+		study := protocol.AllStudies
+		for id, s := range c.studies {
+			if s.GetName() == payload.StudyName {
+				study = id
+			}
+		}
+		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_PATIENT, study)
 	case *protocol.Revocation:
 		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_PATIENT, payload.Study)
 	}
@@ -246,6 +255,9 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 	c.checkEstimate(round, version)
 	round.ContributorEstimate = publish.GetContributorEstimate()
 	round.ClippedShare = publish.GetClippedShare()
+	if round.GetClippedShare().GetUsefulShare().GetPausesStudy() && s.GetState() == v1.StudyState_STUDY_STATE_ACTIVE {
+		s.State = v1.StudyState_STUDY_STATE_PAUSED
+	}
 	// An amendment during the round may have ended the adaptation, or set another clip norm.
 	if s.GetConfig().GetTargetClippedShare() > 0 && s.GetConfig().GetClipNorm() == config.GetClipNorm() {
 		s.Config.ClipNorm = cmp.Or(publish.GetNextClipNorm(), config.GetClipNorm())

@@ -56,6 +56,8 @@ func CheckTrace(t *trace.Trace) *Report {
 	c.checkDevices()
 	c.checkAppointments()
 	c.checkAggregates()
+	c.checkAcceptedUpdates()
+	c.checkCosignatures()
 	c.checkAvailability()
 	c.checkProgress()
 	c.checkReplicas()

@@ -83,7 +83,7 @@ func convertScope(scope protocol.Scope) *v1.Scope {
 	return &v1.Scope{Purpose: scope.Purpose, Fields: scope.Fields, Compensation: scope.Compensation, Currency: scope.Currency}
 }
 
-// isNarrowing implements the first table of docs/terms.md, without the texts.
+// isNarrowing implements the first table of docs/reference/terms.md, without the texts.
 func isNarrowing(previous, next protocol.Terms) bool {
 	for _, field := range next.Fields {
 		signed, _ := previous.FindField(field.Name)
@@ -91,7 +91,7 @@ func isNarrowing(previous, next protocol.Terms) bool {
 			return false
 		}
 	}
-	return next.Purpose == previous.Purpose && slices.Equal(next.Criteria, previous.Criteria) &&
+	return next.Purpose == previous.Purpose && slices.EqualFunc(next.Criteria, previous.Criteria, protocol.Criterion.HasSameText) &&
 		next.Currency == previous.Currency && next.Compensation >= previous.Compensation && next.MinContributorCount >= previous.MinContributorCount &&
 		next.Privacy.Budget <= previous.Privacy.Budget && next.Privacy.Charge <= previous.Privacy.Charge && (next.Privacy.Charge == 0) == (previous.Privacy.Charge == 0)
 }

@@ -46,6 +46,9 @@ func (c *checker) checkWrites() {
 		case trace.Succeeded:
 			c.checkReceipt(write)
 		case trace.Refused:
+			if c.namesLostCluster(write) {
+				continue
+			}
 			c.checkRejection(write, firstSends[sha256.Sum256(write.Payload)])
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const formatVersion = 5
+const formatVersion = 6
 
 // Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
 type Trace struct {
@@ -33,8 +33,14 @@ type Trace struct {
 	// MaxStall is the longest time for which the recorder waited for a CPU. It explains, but never excuses, a delay.
 	MaxStall      time.Duration
 	CheckpointKey string
-	Studies       []*v1.Study
-	Patients      []protocol.PatientID
+	// RestoredCheckpointKey is that of the cluster that a restore created.
+	RestoredCheckpointKey string
+	// Witness is nil if the cluster has none.
+	Witness *protocol.Witness
+	// MirrorStarts has, for each aggregator, when an upgrade began to protect the updates that it accepts.
+	MirrorStarts map[string]time.Duration
+	Studies      []*v1.Study
+	Patients     []protocol.PatientID
 	// Log is the ledger from before the first call, exported after all other calls.
 	Log []LogRecord
 	// Models maps the SHA-256 digest of every model received to its bytes.
@@ -54,8 +60,8 @@ type Trace struct {
 	RevokedCalls []Call
 	StopChecks   []StopCheck
 	Faults       []Fault
-	Disruptions  []Disruption
 	DiskLosses   []DiskLoss
+	Outages      []Outage
 	// Incidents are node crashes, recovery timeouts and patient IDs in server logs.
 	Incidents []string
 
@@ -129,6 +135,8 @@ type Proof struct {
 	Patient  protocol.PatientID
 	Position uint64
 	File     string
+	// IsFinal means that the request was repeated after the last fault, until the witness had cosigned or a timeout.
+	IsFinal bool
 }
 
 // Read is a read of versions, rounds, a model or log records.
@@ -155,6 +163,8 @@ type CheckIn struct {
 	Key            protocol.PublicKey
 	// Task has no model: the client library checks the model against its hash.
 	Task protocol.Task
+	// LedgerTimeMs is that of a selection's reply.
+	LedgerTimeMs int64
 	// RefusalCode is set for a final refusal.
 	RefusalCode protocol.RefusalCode
 	Appointment protocol.Appointment
@@ -188,17 +198,18 @@ type Fault struct {
 	Isolated []string
 	// NoMajority means that no ledger majority was able to serve.
 	NoMajority bool
+	// NoWitnessMajority means that at most one replica of the witness could receive records.
+	NoWitnessMajority bool
 	// RequiresVersions means that every study must keep publishing during the fault.
 	RequiresVersions bool
 	// LeaderRoundTrip is added to each link of the leader. RequiresVersions exempts a study whose rounds are shorter.
 	LeaderRoundTrip time.Duration
 }
 
-// Disruption spans a scenario that restarts all aggregators or separates them, and its recovery.
-type Disruption struct {
+// Outage includes the time during which an aggregator was stopped, paused or disconnected. It begins with that event.
+type Outage struct {
+	Aggregator string
 	Begin, End time.Duration
-	// MaxGainedTurnCount is the number of additional selections that it permits for each patient and study.
-	MaxGainedTurnCount int
 }
 
 // DiskLoss is the wipe or rollback of a node's data directory.
@@ -222,7 +233,9 @@ func (r *LogRecord) UnmarshalBinary(data []byte) error {
 }
 
 // New returns an empty trace that starts now.
-func New() *Trace { return &Trace{Start: time.Now(), Models: map[protocol.Hash][]byte{}} }
+func New() *Trace {
+	return &Trace{Start: time.Now(), Models: map[protocol.Hash][]byte{}, MirrorStarts: map[string]time.Duration{}}
+}
 
 // GetElapsedTime returns the current time of a trace that is being recorded.
 func (t *Trace) GetElapsedTime() time.Duration { return time.Since(t.Start) }

@@ -44,6 +44,9 @@ func (r *run) runActors(ctx context.Context, wait func() error) error {
 	g.startActor(500*time.Millisecond, 1, r.manageStudy)
 	g.startActor(50*time.Millisecond, 1, r.sendRevokedCall)
 	g.startActor(300*time.Millisecond, 1, r.sendForbiddenCall)
+	if r.cluster.Witness != nil {
+		g.startActor(100*time.Millisecond, 1, r.confirmRevocation)
+	}
 	return wait()
 }
 

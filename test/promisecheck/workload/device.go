@@ -111,7 +111,7 @@ func (r *run) recordCheckIn(event trace.CheckIn, selection *client.Selection, er
 	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
 	case selection != nil:
 		event.Task, event.Appointment = selection.Task, selection.Appointment
-		event.Task.Model = nil
+		event.Task.Model, event.LedgerTimeMs = nil, selection.TimeMs
 	case isRefusal && !refusal.IsRetryable() && !strings.Contains(refusal.Message, "declined the appointment's handshake"):
 		if event.RefusalCode = refusal.Code; refusal.Appointment != nil {
 			event.Appointment = *refusal.Appointment

@@ -37,10 +37,11 @@ func signWithOtherKey(payload protocol.Payload, key *protocol.PrivateKey) *v1.Si
 func (p *patient) useRecoveryCode(ctx context.Context, _ *rand.Rand) {
 	if len(p.recoveryKeys) < maxRecoveryCodeCount {
 		key := requireNoError(protocol.GenerateKey(protocol.P256))
-		if p.sendWrite(ctx, p.signPayload(&protocol.KeyAuthorization{Header: p.newHeader(), Key: key.PublicKey()})) == nil {
+		receipt := p.sendWrite(ctx, p.signPayload(&protocol.KeyAuthorization{Header: p.newHeader(), Key: key.PublicKey()}))
+		if receipt == nil {
 			return
 		}
-		p.recoveryKeys = append(p.recoveryKeys, key)
+		p.recoveryKeys, p.recoveryKeyPositions = append(p.recoveryKeys, key), append(p.recoveryKeyPositions, receipt.GetPosition())
 	}
 	p.readAudit(ctx, p.newRecoveredSender(p.recoveryKeys[len(p.recoveryKeys)-1], p.keyGeneration), 1)
 }
@@ -79,6 +80,11 @@ func (p *patient) signWithoutAuthorization(ctx context.Context, random *rand.Ran
 		&protocol.Revocation{Header: p.newHeader(), Study: study},
 		&protocol.KeyAuthorization{Header: p.newHeader(), Key: generateKey(1).PublicKey()},
 	})
+	// Cluster version 4 gives no final answer to another write without a validity.
+	if p.lacksValidity.Load() {
+		payload = &protocol.Revocation{Header: p.newHeader(), Study: study}
+	}
+	p.setValidity(payload, p.keyPosition)
 	p.sendEvent(ctx, signWithOtherKey(payload, key), trace.Write{Forged: true})
 }
 

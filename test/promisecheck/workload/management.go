@@ -65,7 +65,7 @@ func (r *run) amendConfig(ctx context.Context, random *rand.Rand, decision v1.Re
 		config.DurationMs, config.CohortSize = 1000+random.Uint32N(300), uint32(len(r.patients))<<random.IntN(10)
 		config.ClipNorm, config.MaxWeight = 0.1+random.Float64(), 1+random.Uint32N(65535)
 		config.DeviceLearningRate, config.FedAdam.LearningRate = 0.001+random.Float64(), 0.001+random.Float64()/10
-		config.ReservesQueryCost = !r.isBeforeUpgrade && random.IntN(3) == 0
+		config.ReservesQueryCost = random.IntN(3) == 0
 		roundCost := baseScope.Compensation * ((101*uint64(config.GetCohortSize()) + 99) / 100)
 		config.CompensationBudget = study.GetCompensationPaid()[baseScope.Currency] + roundCost + surplus
 		response, err := r.researcher.AmendTerms(ctx, &v1.AmendTermsRequest{StudyId: study.GetId(), Config: config})
@@ -102,10 +102,9 @@ func (r *run) requestQuery(ctx context.Context, owner *client.Client, study uint
 }
 
 // excludePatient names any earlier mandate. An exclusion is permanent, so only a quarter of the patients are candidates.
-// During an upgrade, the two releases admit different roles.
 func (r *run) excludePatient(ctx context.Context, random *rand.Rand, caller *client.Client, study uint32) {
 	mandates := selectRandomElement(random, r.patients[len(r.patients)/2:][:len(r.patients)/4]).listMandates(study)
-	if len(mandates) == 0 || r.isBeforeUpgrade {
+	if len(mandates) == 0 {
 		return
 	}
 	r.recordCommand(study, func(observe client.CallOption) (uint64, error) {

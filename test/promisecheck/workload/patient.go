@@ -39,6 +39,9 @@ type patient struct {
 	// recoveryKeys are authorized in the current key generation, and endedRecoveryKey was in an earlier one.
 	recoveryKeys     []*protocol.PrivateKey
 	endedRecoveryKey *protocol.PrivateKey
+	// keyPosition is that of key, and recoveryKeyPositions are those of recoveryKeys.
+	keyPosition          uint64
+	recoveryKeyPositions []uint64
 
 	mutex         sync.Mutex
 	key           *protocol.PrivateKey
@@ -116,18 +119,37 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 }
 
 func (p *patient) newHeader() protocol.Header {
-	return protocol.Header{Cluster: p.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
+	return protocol.Header{Cluster: p.client.Cluster().ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
 }
 
 // signPayload signs a third of the writes with a recovery key, if the patient has one.
 func (p *patient) signPayload(payload protocol.Payload) (write *v1.SignedPayload) {
 	if len(p.recoveryKeys) > 0 && len(p.signed)%3 == 0 {
-		write = signWithOtherKey(payload, p.recoveryKeys[len(p.signed)/3%len(p.recoveryKeys)])
+		index := len(p.signed) / 3 % len(p.recoveryKeys)
+		p.setValidity(payload, p.recoveryKeyPositions[index])
+		write = signWithOtherKey(payload, p.recoveryKeys[index])
 	} else {
+		// The other half has the formats of cluster version 3.
+		if len(p.signed)%2 == 0 {
+			p.setValidity(payload, p.keyPosition)
+		}
 		write = requireNoError(client.Sign(payload, p.key))
 	}
 	p.signed = append(p.signed, write)
 	return write
+}
+
+func (r *run) setValidity(payload protocol.Payload, keyPosition uint64) {
+	if r.lacksValidity.Load() {
+		return
+	}
+	validity := protocol.Validity{KeyPosition: keyPosition, ClusterVersion: protocol.ValidityClusterVersion, ExpiryMs: time.Now().Add(24 * time.Hour).UnixMilli()}
+	switch payload := payload.(type) {
+	case *protocol.Grant:
+		payload.Validity = validity
+	case *protocol.KeyAuthorization:
+		payload.Validity = validity
+	}
 }
 
 func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Duration) *v1.SignedPayload {
@@ -157,6 +179,13 @@ func (p *patient) listMandates(study uint32) []mandate {
 }
 
 func (p *patient) signRevocation(study uint32) *v1.SignedPayload {
+	for _, named := range p.trace.Studies {
+		if named.GetId() == study && len(p.signed)%2 == 0 && !p.lacksValidity.Load() {
+			header := p.newHeader()
+			header.Cluster = p.cluster.ID // The exchange's ID outlasts a restore.
+			return p.signPayload(&protocol.NamedRevocation{Header: header, StudyName: named.GetName()})
+		}
+	}
 	return p.signPayload(&protocol.Revocation{Header: p.newHeader(), Study: study})
 }
 
@@ -187,6 +216,12 @@ func (p *patient) recordWrite(event trace.Write) {
 		return
 	case *protocol.Grant:
 		study = payload.Study
+	case *protocol.NamedRevocation:
+		for _, named := range p.trace.Studies {
+			if named.GetName() == payload.StudyName {
+				study = named.GetId()
+			}
+		}
 	case *protocol.Revocation:
 		study = payload.Study
 	}
@@ -225,6 +260,7 @@ func (p *patient) rotateKey(ctx context.Context, key *protocol.PrivateKey) {
 			p.endedRecoveryKey = p.recoveryKeys[0]
 		}
 		p.key, p.keyGeneration, p.recoveryKeys = key, response.GetKeyGeneration(), nil
+		p.keyPosition, p.recoveryKeyPositions = response.GetReceipt().GetPosition(), nil
 		p.sender = requireNoError(p.client.RestorePatient(p.id, key, client.PatientState{KeyGeneration: p.keyGeneration}))
 	}
 }
@@ -240,6 +276,7 @@ func (p *patient) readProof(ctx context.Context, receipt *v1.Receipt) {
 		return err
 	})
 	trace.AppendEvent(p.trace, &p.trace.Proofs, event)
+	p.lastProof.Store(&event)
 }
 
 // readAudit reads up to pageCount small pages of the first window with the key of sender.

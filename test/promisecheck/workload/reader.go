@@ -202,9 +202,6 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 		case 7:
 			_, err = caller.RollBackStudy(ctx, r.privateStudy, 0, observe)
 		case 8:
-			if r.isBeforeUpgrade {
-				study = r.privateStudy // Cluster version 2 admits the owner.
-			}
 			_, err = caller.ExcludeMandates(ctx, study, []uint32{0}, "Not a reviewer.", observe)
 		case 9:
 			_, err = caller.RequestQuery(ctx, r.privateStudy, statisticsQuery, observe)

@@ -62,7 +62,7 @@ func (r *run) createStudy(ctx context.Context, owner *client.Client, terms *prot
 	return created.GetId(), nil
 }
 
-// createDecayingStudy needs cluster version 3. The study starts with a query, and its learning rate decays.
+// createDecayingStudy adds a study that starts with a query, and whose learning rate decays.
 func (r *run) createDecayingStudy(ctx context.Context) error {
 	optimizer, query := proto.CloneOf(fedAdam), proto.CloneOf(statisticsQuery)
 	optimizer.DecayVersions, query.Persistent = 20, true

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type Options struct {
 	MaxConcurrency int64
 	// CreatesSegments adds a study with rounds of 200 ms, whose history reaches segments in about a minute.
 	CreatesSegments bool
-	// UpgradeCluster is set if the cluster has version 2. It is called under load.
+	// UpgradeCluster is set if the cluster has version 3. It is called under load.
 	UpgradeCluster func() error
 }
 
@@ -54,8 +55,11 @@ type run struct {
 	currentTerms                 map[uint32]*atomic.Pointer[v1.Terms]
 	reviewCount, managementCount atomic.Int64
 	isPeak                       atomic.Bool
-	isBeforeUpgrade              bool
-	slots                        *semaphore.Weighted
+	// lastProof is the latest receipt that a patient has fetched.
+	lastProof atomic.Pointer[trace.Proof]
+	// lacksValidity is set while the cluster has version 3.
+	lacksValidity atomic.Bool
+	slots         *semaphore.Weighted
 
 	amendedStudy, privateStudy, managedStudy, archivedStudy, criteriaStudy, unapprovedStudy uint32
 
@@ -67,12 +71,13 @@ type run struct {
 // reads the final state from every replica. The argument of injectFaults starts and ends peak traffic.
 func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func(setPeak func(bool)) error) error {
 	r := &run{trace: t, options: options, currentTerms: map[uint32]*atomic.Pointer[v1.Terms]{}}
+	r.lacksValidity.Store(options.UpgradeCluster != nil)
 	r.slots = semaphore.NewWeighted(cmp.Or(options.MaxConcurrency, math.MaxInt64))
 	if err := runSetupSteps(ctx, r.connectClients, r.enrollPatients, r.createStudies, r.grantAllStudies, r.useEveryKindOfKey); err != nil {
 		return err
 	}
 	if options.UpgradeCluster != nil {
-		if err := r.loadDuringUpgrade(ctx); err != nil {
+		if err := r.runActors(ctx, func() error { return r.upgradeCluster(ctx) }); err != nil {
 			return err
 		}
 	}
@@ -86,15 +91,25 @@ func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFault
 		}
 		return err
 	})
+	r.waitForCosignatures(ctx)
 	return errors.Join(err, r.readFinalState(ctx))
 }
 
-// loadDuringUpgrade uses only what cluster version 2 offers. Its studies continue in the rest of the run.
-func (r *run) loadDuringUpgrade(ctx context.Context) error {
-	r.excludePatient(ctx, rand.New(rand.NewPCG(r.options.Seed, 0)), r.researcher, r.managedStudy)
-	r.isBeforeUpgrade = true
-	err := r.runActors(ctx, r.options.UpgradeCluster)
-	r.isBeforeUpgrade, r.trace.UpgradeEnd = false, r.trace.GetElapsedTime()
+// upgradeCluster runs under load. Patients sign the formats of cluster version 4 as soon as the ledger reports it.
+func (r *run) upgradeCluster(ctx context.Context) error {
+	pollCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for r.lacksValidity.Load() && sleepUnlessCanceled(pollCtx, 100*time.Millisecond) {
+			if info, err := r.anonymous[0].GetClusterInfo(pollCtx); err == nil && info.GetClusterVersion() >= protocol.ValidityClusterVersion {
+				r.lacksValidity.Store(false)
+			}
+		}
+	}()
+	err := r.options.UpgradeCluster()
+	if r.trace.UpgradeEnd = r.trace.GetElapsedTime(); err == nil && r.lacksValidity.Load() {
+		return errors.New("the cluster version did not rise during the upgrade")
+	}
 	return err
 }
 
@@ -122,7 +137,7 @@ func (r *run) connectClients(context.Context) (err error) {
 	if r.cluster, err = protocol.LoadCluster(filepath.Join(directory, "cluster.json")); err != nil {
 		return err
 	}
-	r.trace.CheckpointKey = r.cluster.CheckpointKey
+	r.trace.CheckpointKey, r.trace.Witness = r.cluster.CheckpointKey, r.cluster.Witness
 	collectError := func(c *client.Client, clientErr error) *client.Client {
 		err = errors.Join(err, clientErr)
 		return c
@@ -160,6 +175,9 @@ func (r *run) enrollPatients(ctx context.Context) error {
 		return err
 	}
 	r.startPosition = outcomes[0].GetReceipt().GetPosition()
+	for i, p := range slices.Concat(r.patients, r.batchPatients) {
+		p.keyPosition = outcomes[i].GetReceipt().GetPosition()
+	}
 	for _, outcome := range outcomes {
 		if outcome.GetRejection() != nil {
 			return &client.RejectionError{Rejection: outcome.GetRejection()}
@@ -218,6 +236,9 @@ func (r *run) recordAttempt(call *trace.Call, attempt client.Attempt) {
 	start := attempt.StartTime.Sub(r.trace.Start)
 	if call.AttemptCount++; call.AttemptCount == 1 {
 		call.Start, call.FirstSend = start, call.LastSend
+	}
+	if attempt.WasResent {
+		call.AttemptCount++ // The outcome is that of the second copy, and a server may have accepted the first.
 	}
 	// The attempts of a consent write overlap, and are reported as they end.
 	call.Start, call.FirstSend = min(call.Start, start), min(call.FirstSend, call.LastSend)

@@ -94,12 +94,14 @@ type Envelope struct {
 	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Probe       *Probe `protobuf:"bytes,4,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Encoded raftpb.Message values.
-	RaftMessages  [][]byte    `protobuf:"bytes,5,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Requests      []*Request  `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
-	Responses     []*Response `protobuf:"bytes,7,rep,name=responses,proto3" json:"responses,omitempty"`
-	LogSuffix     *LogSuffix  `protobuf:"bytes,8,opt,name=log_suffix,json=logSuffix,proto3" json:"log_suffix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RaftMessages [][]byte    `protobuf:"bytes,5,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Requests     []*Request  `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
+	Responses    []*Response `protobuf:"bytes,7,rep,name=responses,proto3" json:"responses,omitempty"`
+	LogSuffix    *LogSuffix  `protobuf:"bytes,8,opt,name=log_suffix,json=logSuffix,proto3" json:"log_suffix,omitempty"`
+	// The log archive has every record through this position.
+	ArchivedPosition uint64 `protobuf:"varint,110,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -186,6 +188,13 @@ func (x *Envelope) GetLogSuffix() *LogSuffix {
 		return x.LogSuffix
 	}
 	return nil
+}
+
+func (x *Envelope) GetArchivedPosition() uint64 {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return 0
 }
 
 // LogSuffix has entries that a replica with a stalled disk passes on while there is no leader.
@@ -353,9 +362,13 @@ type Probe struct {
 	// Only the reserve for consent writes is left on the sender's disk.
 	DiskReserved bool `protobuf:"varint,70,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
 	// A majority of clocks confirms the sender's ledger time.
-	ClockConfirmed bool `protobuf:"varint,84,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ClockConfirmed bool   `protobuf:"varint,84,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	Site           string `protobuf:"bytes,200,opt,name=site,proto3" json:"site,omitempty"`
+	// The mean latency of a forwarded write if the sender led. 0 if it must not be given the leadership.
+	WriteLatencyNs   int64                `protobuf:"varint,201,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
+	LeaderPreference *v1.LeaderPreference `protobuf:"bytes,202,opt,name=leader_preference,json=leaderPreference,proto3" json:"leader_preference,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -617,6 +630,27 @@ func (x *Probe) GetClockConfirmed() bool {
 		return x.ClockConfirmed
 	}
 	return false
+}
+
+func (x *Probe) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Probe) GetWriteLatencyNs() int64 {
+	if x != nil {
+		return x.WriteLatencyNs
+	}
+	return 0
+}
+
+func (x *Probe) GetLeaderPreference() *v1.LeaderPreference {
+	if x != nil {
+		return x.LeaderPreference
+	}
+	return nil
 }
 
 // TreeRoot is the Merkle root of the records through position.
@@ -1488,7 +1522,7 @@ var File_fedfence_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\xd1\x02\n" +
+	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\xfe\x02\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1498,14 +1532,14 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\brequests\x18\x06 \x03(\v2\x19.fedfence.peer.v1.RequestR\brequests\x128\n" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\x12:\n" +
 	"\n" +
-	"log_suffix\x18\b \x01(\v2\x1b.fedfence.peer.v1.LogSuffixR\tlogSuffix\"g\n" +
+	"log_suffix\x18\b \x01(\v2\x1b.fedfence.peer.v1.LogSuffixR\tlogSuffix\x12+\n" +
+	"\x11archived_position\x18n \x01(\x04R\x10archivedPosition\"g\n" +
 	"\tLogSuffix\x12@\n" +
 	"\x0eprevious_entry\x18\x01 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\rpreviousEntry\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\n" +
-	"\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\v\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1547,7 +1581,10 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04root\x18\x1a \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\x04root\x127\n" +
 	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\x12#\n" +
 	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\x12'\n" +
-	"\x0fclock_confirmed\x18T \x01(\bR\x0eclockConfirmed\":\n" +
+	"\x0fclock_confirmed\x18T \x01(\bR\x0eclockConfirmed\x12\x13\n" +
+	"\x04site\x18\xc8\x01 \x01(\tR\x04site\x12)\n" +
+	"\x10write_latency_ns\x18\xc9\x01 \x01(\x03R\x0ewriteLatencyNs\x12K\n" +
+	"\x11leader_preference\x18\xca\x01 \x01(\v2\x1d.fedfence.v1.LeaderPreferenceR\x10leaderPreference\":\n" +
 	"\bTreeRoot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x88\x04\n" +
@@ -1666,14 +1703,15 @@ var file_fedfence_peer_v1_peer_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),       // 13: fedfence.peer.v1.SnapshotHeader
 	(*SnapshotFile)(nil),         // 14: fedfence.peer.v1.SnapshotFile
 	(*v1.Membership)(nil),        // 15: fedfence.v1.Membership
-	(*v1.HeartbeatRequest)(nil),  // 16: fedfence.v1.HeartbeatRequest
-	(*v1.HoldRequest)(nil),       // 17: fedfence.v1.HoldRequest
-	(*v1.Member)(nil),            // 18: fedfence.v1.Member
-	(*v1.Credential)(nil),        // 19: fedfence.v1.Credential
-	(*v1.MandateRef)(nil),        // 20: fedfence.v1.MandateRef
-	(*v1.Result)(nil),            // 21: fedfence.v1.Result
-	(*v1.HeartbeatResponse)(nil), // 22: fedfence.v1.HeartbeatResponse
-	(*v1.HoldResponse)(nil),      // 23: fedfence.v1.HoldResponse
+	(*v1.LeaderPreference)(nil),  // 16: fedfence.v1.LeaderPreference
+	(*v1.HeartbeatRequest)(nil),  // 17: fedfence.v1.HeartbeatRequest
+	(*v1.HoldRequest)(nil),       // 18: fedfence.v1.HoldRequest
+	(*v1.Member)(nil),            // 19: fedfence.v1.Member
+	(*v1.Credential)(nil),        // 20: fedfence.v1.Credential
+	(*v1.MandateRef)(nil),        // 21: fedfence.v1.MandateRef
+	(*v1.Result)(nil),            // 22: fedfence.v1.Result
+	(*v1.HeartbeatResponse)(nil), // 23: fedfence.v1.HeartbeatResponse
+	(*v1.HoldResponse)(nil),      // 24: fedfence.v1.HoldResponse
 }
 var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	4,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
@@ -1686,33 +1724,34 @@ var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	15, // 7: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
 	5,  // 8: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
 	5,  // 9: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
-	7,  // 10: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
-	8,  // 11: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
-	16, // 12: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
-	17, // 13: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
-	9,  // 14: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
-	18, // 15: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
-	19, // 16: fedfence.peer.v1.Request.credential:type_name -> fedfence.v1.Credential
-	0,  // 17: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
-	20, // 18: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
-	18, // 19: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
-	21, // 20: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
-	22, // 21: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
-	23, // 22: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
-	11, // 23: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
-	3,  // 24: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
-	3,  // 25: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	3,  // 26: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	15, // 27: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
-	3,  // 28: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	15, // 29: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	3,  // 30: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 31: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	16, // 10: fedfence.peer.v1.Probe.leader_preference:type_name -> fedfence.v1.LeaderPreference
+	7,  // 11: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
+	8,  // 12: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
+	17, // 13: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
+	18, // 14: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
+	9,  // 15: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
+	19, // 16: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
+	20, // 17: fedfence.peer.v1.Request.credential:type_name -> fedfence.v1.Credential
+	0,  // 18: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
+	21, // 19: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
+	19, // 20: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
+	22, // 21: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
+	23, // 22: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
+	24, // 23: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
+	11, // 24: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
+	3,  // 25: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
+	3,  // 26: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
+	3,  // 27: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	15, // 28: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
+	3,  // 29: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	15, // 30: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	3,  // 31: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 32: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }

@@ -39,9 +39,6 @@ const (
 	// AggregatorServiceReturnQuotaProcedure is the fully-qualified name of the AggregatorService's
 	// ReturnQuota RPC.
 	AggregatorServiceReturnQuotaProcedure = "/fedfence.v1.AggregatorService/ReturnQuota"
-	// AggregatorServicePushBookingsProcedure is the fully-qualified name of the AggregatorService's
-	// PushBookings RPC.
-	AggregatorServicePushBookingsProcedure = "/fedfence.v1.AggregatorService/PushBookings"
 	// AggregatorServiceCollectProcedure is the fully-qualified name of the AggregatorService's Collect
 	// RPC.
 	AggregatorServiceCollectProcedure = "/fedfence.v1.AggregatorService/Collect"
@@ -56,8 +53,6 @@ type AggregatorServiceClient interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
-	// PushBookings sends new appointments to the coordinator of their study, or from it to the other aggregators.
-	PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -88,12 +83,6 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 			connect.WithClientOptions(opts...),
 		),
-		pushBookings: connect.NewClient[v1.PushBookingsRequest, v1.PushBookingsResponse](
-			httpClient,
-			baseURL+AggregatorServicePushBookingsProcedure,
-			connect.WithSchema(aggregatorServiceMethods.ByName("PushBookings")),
-			connect.WithClientOptions(opts...),
-		),
 		collect: connect.NewClient[v1.CollectRequest, v1.CollectResponse](
 			httpClient,
 			baseURL+AggregatorServiceCollectProcedure,
@@ -113,7 +102,6 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type aggregatorServiceClient struct {
 	requestQuota *connect.Client[v1.RequestQuotaRequest, v1.RequestQuotaResponse]
 	returnQuota  *connect.Client[v1.ReturnQuotaRequest, v1.ReturnQuotaResponse]
-	pushBookings *connect.Client[v1.PushBookingsRequest, v1.PushBookingsResponse]
 	collect      *connect.Client[v1.CollectRequest, v1.CollectResponse]
 	getProgress  *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
@@ -130,15 +118,6 @@ func (c *aggregatorServiceClient) RequestQuota(ctx context.Context, req *v1.Requ
 // ReturnQuota calls fedfence.v1.AggregatorService.ReturnQuota.
 func (c *aggregatorServiceClient) ReturnQuota(ctx context.Context, req *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error) {
 	response, err := c.returnQuota.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// PushBookings calls fedfence.v1.AggregatorService.PushBookings.
-func (c *aggregatorServiceClient) PushBookings(ctx context.Context, req *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error) {
-	response, err := c.pushBookings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -169,8 +148,6 @@ type AggregatorServiceHandler interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
-	// PushBookings sends new appointments to the coordinator of their study, or from it to the other aggregators.
-	PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -197,12 +174,6 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 		connect.WithHandlerOptions(opts...),
 	)
-	aggregatorServicePushBookingsHandler := connect.NewUnaryHandlerSimple(
-		AggregatorServicePushBookingsProcedure,
-		svc.PushBookings,
-		connect.WithSchema(aggregatorServiceMethods.ByName("PushBookings")),
-		connect.WithHandlerOptions(opts...),
-	)
 	aggregatorServiceCollectHandler := connect.NewUnaryHandlerSimple(
 		AggregatorServiceCollectProcedure,
 		svc.Collect,
@@ -221,8 +192,6 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 			aggregatorServiceRequestQuotaHandler.ServeHTTP(w, r)
 		case AggregatorServiceReturnQuotaProcedure:
 			aggregatorServiceReturnQuotaHandler.ServeHTTP(w, r)
-		case AggregatorServicePushBookingsProcedure:
-			aggregatorServicePushBookingsHandler.ServeHTTP(w, r)
 		case AggregatorServiceCollectProcedure:
 			aggregatorServiceCollectHandler.ServeHTTP(w, r)
 		case AggregatorServiceGetProgressProcedure:
@@ -242,10 +211,6 @@ func (UnimplementedAggregatorServiceHandler) RequestQuota(context.Context, *v1.R
 
 func (UnimplementedAggregatorServiceHandler) ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.ReturnQuota is not implemented"))
-}
-
-func (UnimplementedAggregatorServiceHandler) PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.PushBookings is not implemented"))
 }
 
 func (UnimplementedAggregatorServiceHandler) Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error) {

@@ -36,12 +36,17 @@ const (
 	// DeviceServiceListDeviceMandatesProcedure is the fully-qualified name of the DeviceService's
 	// ListDeviceMandates RPC.
 	DeviceServiceListDeviceMandatesProcedure = "/fedfence.v1.DeviceService/ListDeviceMandates"
+	// DeviceServiceReportDeviceStatusProcedure is the fully-qualified name of the DeviceService's
+	// ReportDeviceStatus RPC.
+	DeviceServiceReportDeviceStatusProcedure = "/fedfence.v1.DeviceService/ReportDeviceStatus"
 )
 
 // DeviceServiceClient is a client for the fedfence.v1.DeviceService service.
 type DeviceServiceClient interface {
 	// ListDeviceMandates is linearizable.
 	ListDeviceMandates(context.Context, *v1.ListDeviceMandatesRequest) (*v1.ListDeviceMandatesResponse, error)
+	// ReportDeviceStatus stores statuses that have changed. It ignores those of mandates that are not active or do not name the device.
+	ReportDeviceStatus(context.Context, *v1.ReportDeviceStatusRequest) (*v1.ReportDeviceStatusResponse, error)
 }
 
 // NewDeviceServiceClient constructs a client for the fedfence.v1.DeviceService service. By default,
@@ -61,12 +66,19 @@ func NewDeviceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(deviceServiceMethods.ByName("ListDeviceMandates")),
 			connect.WithClientOptions(opts...),
 		),
+		reportDeviceStatus: connect.NewClient[v1.ReportDeviceStatusRequest, v1.ReportDeviceStatusResponse](
+			httpClient,
+			baseURL+DeviceServiceReportDeviceStatusProcedure,
+			connect.WithSchema(deviceServiceMethods.ByName("ReportDeviceStatus")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // deviceServiceClient implements DeviceServiceClient.
 type deviceServiceClient struct {
 	listDeviceMandates *connect.Client[v1.ListDeviceMandatesRequest, v1.ListDeviceMandatesResponse]
+	reportDeviceStatus *connect.Client[v1.ReportDeviceStatusRequest, v1.ReportDeviceStatusResponse]
 }
 
 // ListDeviceMandates calls fedfence.v1.DeviceService.ListDeviceMandates.
@@ -78,10 +90,21 @@ func (c *deviceServiceClient) ListDeviceMandates(ctx context.Context, req *v1.Li
 	return nil, err
 }
 
+// ReportDeviceStatus calls fedfence.v1.DeviceService.ReportDeviceStatus.
+func (c *deviceServiceClient) ReportDeviceStatus(ctx context.Context, req *v1.ReportDeviceStatusRequest) (*v1.ReportDeviceStatusResponse, error) {
+	response, err := c.reportDeviceStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeviceServiceHandler is an implementation of the fedfence.v1.DeviceService service.
 type DeviceServiceHandler interface {
 	// ListDeviceMandates is linearizable.
 	ListDeviceMandates(context.Context, *v1.ListDeviceMandatesRequest) (*v1.ListDeviceMandatesResponse, error)
+	// ReportDeviceStatus stores statuses that have changed. It ignores those of mandates that are not active or do not name the device.
+	ReportDeviceStatus(context.Context, *v1.ReportDeviceStatusRequest) (*v1.ReportDeviceStatusResponse, error)
 }
 
 // NewDeviceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -97,10 +120,18 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(deviceServiceMethods.ByName("ListDeviceMandates")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deviceServiceReportDeviceStatusHandler := connect.NewUnaryHandlerSimple(
+		DeviceServiceReportDeviceStatusProcedure,
+		svc.ReportDeviceStatus,
+		connect.WithSchema(deviceServiceMethods.ByName("ReportDeviceStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.DeviceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DeviceServiceListDeviceMandatesProcedure:
 			deviceServiceListDeviceMandatesHandler.ServeHTTP(w, r)
+		case DeviceServiceReportDeviceStatusProcedure:
+			deviceServiceReportDeviceStatusHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -112,4 +143,8 @@ type UnimplementedDeviceServiceHandler struct{}
 
 func (UnimplementedDeviceServiceHandler) ListDeviceMandates(context.Context, *v1.ListDeviceMandatesRequest) (*v1.ListDeviceMandatesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.DeviceService.ListDeviceMandates is not implemented"))
+}
+
+func (UnimplementedDeviceServiceHandler) ReportDeviceStatus(context.Context, *v1.ReportDeviceStatusRequest) (*v1.ReportDeviceStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.DeviceService.ReportDeviceStatus is not implemented"))
 }

@@ -45,6 +45,9 @@ const (
 	// OperatorServiceRemoveMemberProcedure is the fully-qualified name of the OperatorService's
 	// RemoveMember RPC.
 	OperatorServiceRemoveMemberProcedure = "/fedfence.v1.OperatorService/RemoveMember"
+	// OperatorServiceSetLeaderPreferenceProcedure is the fully-qualified name of the OperatorService's
+	// SetLeaderPreference RPC.
+	OperatorServiceSetLeaderPreferenceProcedure = "/fedfence.v1.OperatorService/SetLeaderPreference"
 	// OperatorServiceRevokeCredentialProcedure is the fully-qualified name of the OperatorService's
 	// RevokeCredential RPC.
 	OperatorServiceRevokeCredentialProcedure = "/fedfence.v1.OperatorService/RevokeCredential"
@@ -68,6 +71,8 @@ type OperatorServiceClient interface {
 	// AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
+	// SetLeaderPreference replaces the preference. The leadership moves once a preferred voter is ready.
+	SetLeaderPreference(context.Context, *v1.SetLeaderPreferenceRequest) (*v1.SetLeaderPreferenceResponse, error)
 	// RevokeCredential makes every replica refuse a certificate of a client role.
 	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
 	// ListRevokedCredentials is linearizable.
@@ -115,6 +120,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		setLeaderPreference: connect.NewClient[v1.SetLeaderPreferenceRequest, v1.SetLeaderPreferenceResponse](
+			httpClient,
+			baseURL+OperatorServiceSetLeaderPreferenceProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("SetLeaderPreference")),
+			connect.WithClientOptions(opts...),
+		),
 		revokeCredential: connect.NewClient[v1.RevokeCredentialRequest, v1.RevokeCredentialResponse](
 			httpClient,
 			baseURL+OperatorServiceRevokeCredentialProcedure,
@@ -148,6 +159,7 @@ type operatorServiceClient struct {
 	getClusterStatus       *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
 	addMember              *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
 	removeMember           *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	setLeaderPreference    *connect.Client[v1.SetLeaderPreferenceRequest, v1.SetLeaderPreferenceResponse]
 	revokeCredential       *connect.Client[v1.RevokeCredentialRequest, v1.RevokeCredentialResponse]
 	listRevokedCredentials *connect.Client[v1.ListRevokedCredentialsRequest, v1.ListRevokedCredentialsResponse]
 	registerCredential     *connect.Client[v1.RegisterCredentialRequest, v1.RegisterCredentialResponse]
@@ -184,6 +196,15 @@ func (c *operatorServiceClient) AddMember(ctx context.Context, req *v1.AddMember
 // RemoveMember calls fedfence.v1.OperatorService.RemoveMember.
 func (c *operatorServiceClient) RemoveMember(ctx context.Context, req *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
 	response, err := c.removeMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetLeaderPreference calls fedfence.v1.OperatorService.SetLeaderPreference.
+func (c *operatorServiceClient) SetLeaderPreference(ctx context.Context, req *v1.SetLeaderPreferenceRequest) (*v1.SetLeaderPreferenceResponse, error) {
+	response, err := c.setLeaderPreference.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -235,6 +256,8 @@ type OperatorServiceHandler interface {
 	// AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
+	// SetLeaderPreference replaces the preference. The leadership moves once a preferred voter is ready.
+	SetLeaderPreference(context.Context, *v1.SetLeaderPreferenceRequest) (*v1.SetLeaderPreferenceResponse, error)
 	// RevokeCredential makes every replica refuse a certificate of a client role.
 	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
 	// ListRevokedCredentials is linearizable.
@@ -278,6 +301,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceSetLeaderPreferenceHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceSetLeaderPreferenceProcedure,
+		svc.SetLeaderPreference,
+		connect.WithSchema(operatorServiceMethods.ByName("SetLeaderPreference")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceRevokeCredentialHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceRevokeCredentialProcedure,
 		svc.RevokeCredential,
@@ -312,6 +341,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceAddMemberHandler.ServeHTTP(w, r)
 		case OperatorServiceRemoveMemberProcedure:
 			operatorServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case OperatorServiceSetLeaderPreferenceProcedure:
+			operatorServiceSetLeaderPreferenceHandler.ServeHTTP(w, r)
 		case OperatorServiceRevokeCredentialProcedure:
 			operatorServiceRevokeCredentialHandler.ServeHTTP(w, r)
 		case OperatorServiceListRevokedCredentialsProcedure:
@@ -343,6 +374,10 @@ func (UnimplementedOperatorServiceHandler) AddMember(context.Context, *v1.AddMem
 
 func (UnimplementedOperatorServiceHandler) RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) SetLeaderPreference(context.Context, *v1.SetLeaderPreferenceRequest) (*v1.SetLeaderPreferenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.SetLeaderPreference is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error) {

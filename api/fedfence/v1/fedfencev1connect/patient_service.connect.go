@@ -40,16 +40,21 @@ const (
 	PatientServiceWriteBatchProcedure = "/fedfence.v1.PatientService/WriteBatch"
 	// PatientServiceGetAuditProcedure is the fully-qualified name of the PatientService's GetAudit RPC.
 	PatientServiceGetAuditProcedure = "/fedfence.v1.PatientService/GetAudit"
+	// PatientServiceGetKeyPositionProcedure is the fully-qualified name of the PatientService's
+	// GetKeyPosition RPC.
+	PatientServiceGetKeyPositionProcedure = "/fedfence.v1.PatientService/GetKeyPosition"
 )
 
 // PatientServiceClient is a client for the fedfence.v1.PatientService service.
 type PatientServiceClient interface {
-	// Write commits one signed grant, revocation or key authorization.
+	// Write commits one signed grant, revocation, key authorization, device link or device removal.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// WriteBatch commits up to 1,000 signed writes in order, each with its own outcome.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
 	// GetAudit is linearizable.
 	GetAudit(context.Context, *v1.GetAuditRequest) (*v1.GetAuditResponse, error)
+	// GetKeyPosition returns what the validity of a write needs. It has the priority of a grant, not that of a read.
+	GetKeyPosition(context.Context, *v1.GetKeyPositionRequest) (*v1.GetKeyPositionResponse, error)
 }
 
 // NewPatientServiceClient constructs a client for the fedfence.v1.PatientService service. By
@@ -81,14 +86,21 @@ func NewPatientServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(patientServiceMethods.ByName("GetAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		getKeyPosition: connect.NewClient[v1.GetKeyPositionRequest, v1.GetKeyPositionResponse](
+			httpClient,
+			baseURL+PatientServiceGetKeyPositionProcedure,
+			connect.WithSchema(patientServiceMethods.ByName("GetKeyPosition")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // patientServiceClient implements PatientServiceClient.
 type patientServiceClient struct {
-	write      *connect.Client[v1.WriteRequest, v1.WriteResponse]
-	writeBatch *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
-	getAudit   *connect.Client[v1.GetAuditRequest, v1.GetAuditResponse]
+	write          *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	writeBatch     *connect.Client[v1.WriteBatchRequest, v1.WriteBatchResponse]
+	getAudit       *connect.Client[v1.GetAuditRequest, v1.GetAuditResponse]
+	getKeyPosition *connect.Client[v1.GetKeyPositionRequest, v1.GetKeyPositionResponse]
 }
 
 // Write calls fedfence.v1.PatientService.Write.
@@ -118,14 +130,25 @@ func (c *patientServiceClient) GetAudit(ctx context.Context, req *v1.GetAuditReq
 	return nil, err
 }
 
+// GetKeyPosition calls fedfence.v1.PatientService.GetKeyPosition.
+func (c *patientServiceClient) GetKeyPosition(ctx context.Context, req *v1.GetKeyPositionRequest) (*v1.GetKeyPositionResponse, error) {
+	response, err := c.getKeyPosition.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PatientServiceHandler is an implementation of the fedfence.v1.PatientService service.
 type PatientServiceHandler interface {
-	// Write commits one signed grant, revocation or key authorization.
+	// Write commits one signed grant, revocation, key authorization, device link or device removal.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// WriteBatch commits up to 1,000 signed writes in order, each with its own outcome.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
 	// GetAudit is linearizable.
 	GetAudit(context.Context, *v1.GetAuditRequest) (*v1.GetAuditResponse, error)
+	// GetKeyPosition returns what the validity of a write needs. It has the priority of a grant, not that of a read.
+	GetKeyPosition(context.Context, *v1.GetKeyPositionRequest) (*v1.GetKeyPositionResponse, error)
 }
 
 // NewPatientServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -153,6 +176,12 @@ func NewPatientServiceHandler(svc PatientServiceHandler, opts ...connect.Handler
 		connect.WithSchema(patientServiceMethods.ByName("GetAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	patientServiceGetKeyPositionHandler := connect.NewUnaryHandlerSimple(
+		PatientServiceGetKeyPositionProcedure,
+		svc.GetKeyPosition,
+		connect.WithSchema(patientServiceMethods.ByName("GetKeyPosition")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.PatientService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PatientServiceWriteProcedure:
@@ -161,6 +190,8 @@ func NewPatientServiceHandler(svc PatientServiceHandler, opts ...connect.Handler
 			patientServiceWriteBatchHandler.ServeHTTP(w, r)
 		case PatientServiceGetAuditProcedure:
 			patientServiceGetAuditHandler.ServeHTTP(w, r)
+		case PatientServiceGetKeyPositionProcedure:
+			patientServiceGetKeyPositionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -180,4 +211,8 @@ func (UnimplementedPatientServiceHandler) WriteBatch(context.Context, *v1.WriteB
 
 func (UnimplementedPatientServiceHandler) GetAudit(context.Context, *v1.GetAuditRequest) (*v1.GetAuditResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.PatientService.GetAudit is not implemented"))
+}
+
+func (UnimplementedPatientServiceHandler) GetKeyPosition(context.Context, *v1.GetKeyPositionRequest) (*v1.GetKeyPositionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.PatientService.GetKeyPosition is not implemented"))
 }

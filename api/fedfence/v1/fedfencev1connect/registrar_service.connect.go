@@ -42,6 +42,9 @@ const (
 	// RegistrarServiceRotatePatientKeyProcedure is the fully-qualified name of the RegistrarService's
 	// RotatePatientKey RPC.
 	RegistrarServiceRotatePatientKeyProcedure = "/fedfence.v1.RegistrarService/RotatePatientKey"
+	// RegistrarServiceReconcileAccountsProcedure is the fully-qualified name of the RegistrarService's
+	// ReconcileAccounts RPC.
+	RegistrarServiceReconcileAccountsProcedure = "/fedfence.v1.RegistrarService/ReconcileAccounts"
 )
 
 // RegistrarServiceClient is a client for the fedfence.v1.RegistrarService service.
@@ -52,6 +55,8 @@ type RegistrarServiceClient interface {
 	RevokePatient(context.Context, *v1.RevokePatientRequest) (*v1.RevokePatientResponse, error)
 	// RotatePatientKey replaces a patient's key and ends all mandates.
 	RotatePatientKey(context.Context, *v1.RotatePatientKeyRequest) (*v1.RotatePatientKeyResponse, error)
+	// ReconcileAccounts states that the caller has repeated its key replacements and closures after a restore.
+	ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error)
 }
 
 // NewRegistrarServiceClient constructs a client for the fedfence.v1.RegistrarService service. By
@@ -83,14 +88,21 @@ func NewRegistrarServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(registrarServiceMethods.ByName("RotatePatientKey")),
 			connect.WithClientOptions(opts...),
 		),
+		reconcileAccounts: connect.NewClient[v1.ReconcileAccountsRequest, v1.ReconcileAccountsResponse](
+			httpClient,
+			baseURL+RegistrarServiceReconcileAccountsProcedure,
+			connect.WithSchema(registrarServiceMethods.ByName("ReconcileAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // registrarServiceClient implements RegistrarServiceClient.
 type registrarServiceClient struct {
-	enrollPatients   *connect.Client[v1.EnrollPatientsRequest, v1.EnrollPatientsResponse]
-	revokePatient    *connect.Client[v1.RevokePatientRequest, v1.RevokePatientResponse]
-	rotatePatientKey *connect.Client[v1.RotatePatientKeyRequest, v1.RotatePatientKeyResponse]
+	enrollPatients    *connect.Client[v1.EnrollPatientsRequest, v1.EnrollPatientsResponse]
+	revokePatient     *connect.Client[v1.RevokePatientRequest, v1.RevokePatientResponse]
+	rotatePatientKey  *connect.Client[v1.RotatePatientKeyRequest, v1.RotatePatientKeyResponse]
+	reconcileAccounts *connect.Client[v1.ReconcileAccountsRequest, v1.ReconcileAccountsResponse]
 }
 
 // EnrollPatients calls fedfence.v1.RegistrarService.EnrollPatients.
@@ -120,6 +132,15 @@ func (c *registrarServiceClient) RotatePatientKey(ctx context.Context, req *v1.R
 	return nil, err
 }
 
+// ReconcileAccounts calls fedfence.v1.RegistrarService.ReconcileAccounts.
+func (c *registrarServiceClient) ReconcileAccounts(ctx context.Context, req *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error) {
+	response, err := c.reconcileAccounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RegistrarServiceHandler is an implementation of the fedfence.v1.RegistrarService service.
 type RegistrarServiceHandler interface {
 	// EnrollPatients enrolls up to 1,000 patients, each with its own outcome.
@@ -128,6 +149,8 @@ type RegistrarServiceHandler interface {
 	RevokePatient(context.Context, *v1.RevokePatientRequest) (*v1.RevokePatientResponse, error)
 	// RotatePatientKey replaces a patient's key and ends all mandates.
 	RotatePatientKey(context.Context, *v1.RotatePatientKeyRequest) (*v1.RotatePatientKeyResponse, error)
+	// ReconcileAccounts states that the caller has repeated its key replacements and closures after a restore.
+	ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error)
 }
 
 // NewRegistrarServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +178,12 @@ func NewRegistrarServiceHandler(svc RegistrarServiceHandler, opts ...connect.Han
 		connect.WithSchema(registrarServiceMethods.ByName("RotatePatientKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	registrarServiceReconcileAccountsHandler := connect.NewUnaryHandlerSimple(
+		RegistrarServiceReconcileAccountsProcedure,
+		svc.ReconcileAccounts,
+		connect.WithSchema(registrarServiceMethods.ByName("ReconcileAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.RegistrarService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RegistrarServiceEnrollPatientsProcedure:
@@ -163,6 +192,8 @@ func NewRegistrarServiceHandler(svc RegistrarServiceHandler, opts ...connect.Han
 			registrarServiceRevokePatientHandler.ServeHTTP(w, r)
 		case RegistrarServiceRotatePatientKeyProcedure:
 			registrarServiceRotatePatientKeyHandler.ServeHTTP(w, r)
+		case RegistrarServiceReconcileAccountsProcedure:
+			registrarServiceReconcileAccountsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +213,8 @@ func (UnimplementedRegistrarServiceHandler) RevokePatient(context.Context, *v1.R
 
 func (UnimplementedRegistrarServiceHandler) RotatePatientKey(context.Context, *v1.RotatePatientKeyRequest) (*v1.RotatePatientKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RegistrarService.RotatePatientKey is not implemented"))
+}
+
+func (UnimplementedRegistrarServiceHandler) ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RegistrarService.ReconcileAccounts is not implemented"))
 }

@@ -1,16 +1,24 @@
 """A patient's audit: mandates, revocations, and the versions that include them."""
 
 import time
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from typing import TypeVar
 
 from fedfence.client import Client
-from fedfence.consent import encode_audit_request
+from fedfence.consent import Validity, encode_audit_request
 from fedfence.encoding import JsonObject, decode_base64, get_integer
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.identity import Identity
 from fedfence.privacy import compute_epsilon
+from fedfence.receipt import Receipt
 from fedfence.scope import Scope
 from fedfence.terms import Terms
+
+_VALIDITY_CLUSTER_VERSION = 4
+_WRITE_LIFETIME_MS = 10 * 60 * 1000
+
+_OptionalValidity = TypeVar("_OptionalValidity", Validity, Validity | None)
 
 
 @dataclass(frozen=True)
@@ -50,13 +58,23 @@ class AuditStudy:
 @dataclass(frozen=True)
 class AuditRevocation:
     kind: str
-    """"patient", "device", "registrar", "key_disabled", "key_rotation", "account_closure" or "restore"."""
+    """"patient", "device", "registrar", "key_disabled", "key_rotation", "account_closure", "restore" or
+    "device_removal"."""
     study_id: int
     """0 means all studies."""
     position: int
     time_ms: int
     nonce: bytes = b""
     """That of a signed revocation."""
+
+
+@dataclass(frozen=True)
+class AuditDevice:
+    public_key: bytes
+    link_position: int
+    """0 for a device that only a mandate names."""
+    removal_position: int
+    """0 unless the patient has removed the device."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +103,7 @@ class Audit:
     """When the registrar closed the account, or 0."""
     spent_is_lower_bound: bool = False
     """Set after a restore, which loses the charges that follow its backup."""
+    devices: list[AuditDevice] = field(default_factory=list)
 
     @property
     def spent_epsilon(self) -> float:
@@ -93,8 +112,11 @@ class Audit:
 
 
 def _call_at_time(client: Client, identity: Identity, procedure: str, request: JsonObject, time_ms: int) -> JsonObject:
-    signed = identity.sign_payload(encode_audit_request(identity.build_header(), time_ms))
-    return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
+    def sign_and_send() -> JsonObject:
+        signed = identity.sign_payload(encode_audit_request(identity.build_header(client), time_ms))
+        return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
+
+    return client.call_current_cluster(sign_and_send)
 
 
 def call_as_patient(client: Client, identity: Identity, procedure: str, request: JsonObject) -> JsonObject:
@@ -116,6 +138,35 @@ def fetch_ledger_time(client: Client, identity: Identity) -> int:
             raise
         return error.time_ms
     raise InvalidDataError("ledger accepted an expired audit request")
+
+
+def fetch_validity(client: Client, identity: Identity) -> Validity | None:
+    """Return that of a write that `identity` signs now, or None below cluster version 4."""
+    try:
+        response = call_as_patient(client, identity, "PatientService/GetKeyPosition", {})
+    except RejectionError as error:
+        # Only a replica below cluster version 4 lacks the call.
+        if error.reason != "unimplemented":
+            raise
+        return None
+    cluster = response["cluster"]
+    if (version := get_integer(cluster, "clusterVersion")) < _VALIDITY_CLUSTER_VERSION:
+        return None
+    return Validity(get_integer(response, "keyPosition"), version, get_integer(cluster, "timeMs") + _WRITE_LIFETIME_MS)
+
+
+def send_until_unexpired(validity: _OptionalValidity, send: Callable[[_OptionalValidity], Receipt]) -> Receipt:
+    """Call `send` again, with a later expiry, if the ledger finds `validity` expired, which is final.
+
+    A read can return the time of an idle ledger's last entry.
+    """
+    while True:
+        try:
+            return send(validity)
+        except RejectionError as error:
+            if error.reason != "request_expired" or validity is None or error.time_ms < validity.expiry_ms:
+                raise
+            validity = replace(validity, expiry_ms=error.time_ms + _WRITE_LIFETIME_MS)
 
 
 def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit:
@@ -141,10 +192,16 @@ def _fetch_pages(client: Client, identity: Identity, options: JsonObject) -> Aud
         revocations=[_parse_revocation(item) for page in pages for item in page.get("revocations", [])],
         contributions=sorted(contributions, key=lambda contribution: -contribution.pinned_position),
         notice=pages[0]["notice"],
-        spent_is_lower_bound=bool(client.previous_cluster_ids),
+        spent_is_lower_bound=any(item.get("lacksCharges") for page in pages for item in page.get("revocations", [])),
+        devices=[_parse_device(item) for item in pages[0].get("devices", [])],
         closure_time_ms=get_integer(pages[0], "closureTimeMs"),
         studies={item["studyId"]: _parse_study(item) for page in pages[::-1] for item in page.get("studies", [])},
     )
+
+
+def _parse_device(message: JsonObject) -> AuditDevice:
+    positions = get_integer(message, "linkPosition"), get_integer(message, "removalPosition")
+    return AuditDevice(decode_base64(message["publicKey"]), *positions)
 
 
 def _parse_study(message: JsonObject) -> AuditStudy:

@@ -6,19 +6,21 @@ import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 from pathlib import Path
+from typing import TypeVar
 
 from fedfence.connection import Connection, Link
-from fedfence.encoding import JsonObject, Reader, decode_base64, decode_id, get_integer
+from fedfence.encoding import JsonObject, decode_base64, get_integer, read_protobuf_fields
 from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FilePath, read_json_file
 from fedfence.revoked_nodes import RevokedNodes
 from fedfence.scope import Scope
-from fedfence.server_list import Server, ServerDirectory
+from fedfence.server_list import ServerDirectory
 from fedfence.terms import Terms
 from fedfence.transport import RetryableError, RetryBudget, ServerGroup
+from fedfence.trust import ClusterDescription, ClusterTrust
 
 # Values of fedfence.v1.RejectionReason that a patient's requests can get.
 _REJECTION_REASONS = {
@@ -31,13 +33,20 @@ _REJECTION_REASONS = {
     8: "study_not_active",
     16: "request_expired",
     17: "terms_changed",
+    18: "cluster_version",
     50: "code_cancelled",
     60: "account_closed",
+    100: "device_removed",
+    120: "awaits_reconciliation",
 }
 _DISCOVERY_ATTEMPT_COUNT = 3
+# This multiple of the attempt timeout exceeds the longest supported round trip.
+_STATEMENT_TIMEOUT_FACTOR = 3.5
 _CONSENT_WRITES = {"PatientService/Write", "RegistrarService/RevokePatient", "RegistrarService/RotatePatientKey"}
 # These Connect codes describe one replica or one connection, not the request.
 _RETRYABLE_CODES = {"unavailable", "deadline_exceeded", "canceled", "internal", "data_loss", "unknown"}
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -71,38 +80,83 @@ class Client:
         *,
         credential_file: FilePath | None = None,
         server_list_file: FilePath | None = None,
+        state_directory: FilePath | None = None,
         timeout_seconds: float = 30.0,
         attempt_timeout_seconds: float = 1.0,
     ) -> None:
         """A ledger call is retried across replicas for `timeout_seconds`. Only a registrar needs `credential_file`.
 
         `server_list_file` keeps the server list, which the client learns from responses, across restarts.
+        `state_directory` keeps the latest statement of the exchange's root key. The default is ~/.config/fedfence.
+        After a restore, any call may change `cluster_id`, `previous_cluster_ids` and `is_log_complete`.
         """
         self.timeout_seconds = timeout_seconds
         self.cluster_file = Path(cluster_file).resolve()
-
-        def list_servers(role: str) -> list[Server]:
-            if not cluster[f"{role}s"]:
-                raise InvalidDataError(f"{role}s is empty")
-            return [Server(role, server["name"], server["address"]) for server in cluster[f"{role}s"]]
-
-        def build_group(role: str, credential: FilePath | None) -> ServerGroup:
-            context = _build_tls_context(cluster["ca_certificate"], credential)
-            link = Link(role, self.directory, context, has_credential=credential is not None)
-            return ServerGroup(link, attempt_timeout_seconds)
-
+        self._credential_file = Path(credential_file).resolve() if credential_file else None
+        self._cache_path = Path(server_list_file) if server_list_file else None
         with report_malformed(f"cluster file {cluster_file}"):
-            cluster = read_json_file(Path(cluster_file))
-            self.cluster_id = decode_id(cluster["id"])
-            self.previous_cluster_ids = [decode_id(text) for text in cluster.get("previous_ids", [])]
-            cluster["ledgers"] += cluster.get("gateways", [])
-            cache_path = Path(server_list_file) if server_list_file else None
-            revoked = RevokedNodes(self.cluster_id, cluster["ca_certificate"], cluster.get("revoked_nodes", []))
-            self.directory = ServerDirectory(
-                list_servers("ledger") + list_servers("aggregator"), cache_path, revoked, self.cluster_id
+            self._shipped = ClusterDescription.parse_json(read_json_file(Path(cluster_file)))
+            self.trust = ClusterTrust(
+                self._shipped,
+                state_directory,
+                _STATEMENT_TIMEOUT_FACTOR * attempt_timeout_seconds,
+                self._replace_description,
             )
-            self.ledgers = build_group("ledger", credential_file)
-            self.aggregators = build_group("aggregator", None)
+            self.ledgers, self.aggregators = (
+                ServerGroup(link, attempt_timeout_seconds, self.trust)
+                for link in self._use_description(self.trust.description)
+            )
+
+    def _use_description(self, description: ClusterDescription) -> list[Link]:
+        """Return the links to the ledgers and to the aggregators."""
+        revoked = RevokedNodes(description.id, description.ca_certificate, description.revoked_nodes)
+        self.directory = ServerDirectory(description.servers, self._cache_path, revoked, description.id)
+        if description.id != self._shipped.id:
+            self.directory.predecessor_servers = self._shipped.servers
+        self.previous_cluster_ids, self.is_log_complete = description.previous_ids, description.is_log_complete
+        self.cluster_id = description.id
+        return [
+            Link(
+                role,
+                self.directory,
+                _build_tls_context(description.ca_certificate, credential),
+                credential is not None,
+                description.sequence,
+            )
+            for role, credential in [("ledger", self._credential_file), ("aggregator", None)]
+        ]
+
+    def _replace_description(self, description: ClusterDescription) -> None:
+        previous, is_same_cluster = self.directory, description.id == self.cluster_id
+        if is_same_cluster:
+            description = replace(description, revoked_nodes=[*description.revoked_nodes, *previous.revoked.names])
+        ledger_link, aggregator_link = self._use_description(description)
+        if is_same_cluster:
+            self.directory.restore_servers(previous.encode_servers())
+        self.ledgers.replace_link(ledger_link)
+        self.aggregators.replace_link(aggregator_link)
+
+    def get_witness(self) -> JsonObject | None:
+        """Return the `witness` of the cluster file, which no statement replaces, or else that of the latest one."""
+        return self._shipped.witness or self.trust.description.witness
+
+    def list_cluster_ids(self) -> list[bytes]:
+        """Return those of the exchange's line of restores. The first is the exchange ID, and the last is current."""
+        return [*self.previous_cluster_ids, self.cluster_id]
+
+    def call_current_cluster(self, sign_and_send: Callable[[], _Result]) -> _Result:
+        """Repeat `sign_and_send` if a successor, of which the client learned during the call, rejected it."""
+        while True:
+            cluster_id = self.cluster_id
+            try:
+                return sign_and_send()
+            except RejectionError:
+                if self.cluster_id == cluster_id:
+                    raise
+
+    def keeps_mandates_of(self, cluster_id: bytes) -> bool:
+        """Return whether `cluster_id` is the current ID, or every restore since it had a complete log."""
+        return cluster_id == self.cluster_id or cluster_id in self.trust.description.continued_ids
 
     def discover_aggregators(self, deadline: float = math.inf) -> None:
         """Get the server list from the ledger after no aggregator has served a check-in."""
@@ -112,14 +166,13 @@ class Client:
                 self.ledgers.retry_request(
                     lambda connection: connection.post_request(path, b"{}", headers),
                     min(deadline, time.monotonic() + self.timeout_seconds),
-                    retry_budget=RetryBudget(_DISCOVERY_ATTEMPT_COUNT),
+                    retry_budget=RetryBudget(_DISCOVERY_ATTEMPT_COUNT, is_discovery=True),
                 )
 
     def call_ledger(
         self,
         procedure: str,
         request: JsonObject,
-        check_write: Callable[[], None] | None = None,
         /,
         *,
         deadline: float = math.inf,
@@ -133,7 +186,7 @@ class Client:
         path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
 
         def send_request(connection: Connection) -> JsonObject:
-            headers = {"Content-Type": "application/json", "Connection": "close"}
+            headers = {"Content-Type": "application/json", "Connection": "close", "Fedfence-Terms-Format": "2"}
             status, response_body = connection.post_request(path, body, headers)
             try:
                 response: JsonObject = json.loads(response_body)
@@ -146,7 +199,7 @@ class Client:
 
         deadline = min(deadline, time.monotonic() + self.timeout_seconds)
         if procedure in _CONSENT_WRITES:
-            return self.ledgers.retry_write(send_request, deadline, check_write)
+            return self.ledgers.retry_write(send_request, deadline)
         return self.ledgers.retry_request(
             send_request, deadline, retry_budget=RetryBudget(retry_budget), check_cancellation=check_cancellation
         )
@@ -204,20 +257,8 @@ def _parse_error(response: JsonObject) -> RejectionError | RetryableError:
     code, message = response["code"], response.get("message", "")
     for detail in response.get("details", []):
         if detail["type"] == "fedfence.v1.Rejection":
-            fields = _parse_varint_fields(decode_base64(detail["value"]))
+            decoded = read_protobuf_fields(decode_base64(detail["value"]))
+            fields = {number: value for number, value in decoded.items() if isinstance(value, int)}
             reason = _REJECTION_REASONS.get(fields.get(1, 0)) or code
             return RejectionError(reason, message, current_position=fields.get(3, 0), time_ms=fields.get(5, 0))
     return RetryableError(f"{code}: {message}") if code in _RETRYABLE_CODES else RejectionError(code, message)
-
-
-def _parse_varint_fields(data: bytes) -> dict[int, int]:
-    """Return the integers, by field number, of a Protobuf message of varint and length-delimited fields."""
-    reader, fields = Reader(data), {}
-    while reader.count_remaining():
-        number, wire_type = divmod(reader.read_varint(), 8)
-        value = reader.read_varint()
-        if wire_type == 0:
-            fields[number] = value
-        else:
-            reader.read_bytes(value)
-    return fields

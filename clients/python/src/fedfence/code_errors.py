@@ -5,11 +5,12 @@ from collections.abc import Callable
 from typing import Any
 
 from fedfence.errors import TrainingCodeError
+from fedfence.flower_app import FlowerApp, is_client_app
 
 
 def unwrap_client(client: Any) -> Any:
-    """Return the NumPyClient inside a result of Flower's `to_client()`, or else `client`."""
-    return getattr(client, "numpy_client", client)
+    """Return the NumPyClient inside a result of Flower's `to_client()`, a ClientApp's FlowerApp, or else `client`."""
+    return FlowerApp(client) if is_client_app(client) else getattr(client, "numpy_client", client)
 
 
 def has_method(client: Any, name: str) -> bool:

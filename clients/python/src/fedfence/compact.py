@@ -41,10 +41,12 @@ def allows_compact_payload(assignment: Assignment) -> bool:
     return metadata.get("fedfence.transfer") != "exact"
 
 
-def compact_payload(payload: bytes, parameter_count: int, scale_exponent: int) -> bytes:
+def compact_payload(
+    payload: bytes, parameter_count: int, scale_exponent: int, generator: np.random.Generator | None = None
+) -> bytes:
     """Return the compact form of an int16 payload."""
     padded = np.pad(np.frombuffer(payload, "<i2", parameter_count), (0, -parameter_count % _BLOCK_LENGTH))
-    values, generator = padded.reshape(-1, _BLOCK_LENGTH), np.random.default_rng()
+    values, generator = padded.reshape(-1, _BLOCK_LENGTH), np.random.default_rng(generator)
     blocks = np.empty(len(values), _BLOCK_DTYPE)
     steps = np.ceil(abs(values).max(axis=1, keepdims=True) / _MAX_FACTOR).clip(1, _MAX_QUANTIZED // _MAX_FACTOR)
     blocks["step"] = steps

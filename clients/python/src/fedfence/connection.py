@@ -5,6 +5,7 @@ import socket
 import ssl
 import threading
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
@@ -12,7 +13,7 @@ from typing import Any, cast
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
 
 _MAX_RESPONSE_SIZE = 65 << 20
-_ROUND_TRIPS_PER_TIMEOUT = 3
+ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
 _MIN_BYTES_PER_SECOND = 6400
 _MAX_RECORD_SIZE = 16 << 10
@@ -35,18 +36,23 @@ class Link:
     directory: ServerDirectory
     tls_context: ssl.SSLContext
     has_credential: bool = False
+    # That of the statement from which the link was built. A later statement replaces the link.
+    sequence: int = 0
     # By the count of revoked nodes when the connection began. Such a node could resume an earlier session.
     tls_sessions: dict[int, ssl.SSLSession] = field(default_factory=dict)
     # The longest step of the latest connection set-up.
     round_trip_seconds: float = 0.0
     _alpn_lock: threading.Lock = field(default_factory=threading.Lock)
 
-    def wrap_socket(self, tcp_socket: socket.socket, standby_token: bytes) -> ssl.SSLSocket:
+    def wrap_socket(
+        self, tcp_socket: socket.socket, standby_token: bytes, *, is_declinable: bool = False
+    ) -> ssl.SSLSocket:
         """Return a TLS socket before its handshake. It copies the context's ALPN names when it is created."""
         with self._alpn_lock:
             credential_names = [_CREDENTIAL_ALPN] if self.has_credential else []
             standby_names = [f"standby/{standby_token.hex()}"] if standby_token else []
-            self.tls_context.set_alpn_protocols(["http/1.1", *credential_names, *standby_names])
+            hedge_names = ["fedfence-hedge"] if is_declinable else []
+            self.tls_context.set_alpn_protocols(["http/1.1", *credential_names, *standby_names, *hedge_names])
             return self.tls_context.wrap_socket(
                 tcp_socket,
                 server_hostname=f"{self.role}.fedfence.internal",
@@ -87,26 +93,33 @@ class Connection(http.client.HTTPConnection):
         self.standby_token = b""
         # With a token that no aggregator issued, a late reset counts as congestion, and not as a decline.
         self.is_token_random = False
-        self._link = link
+        # Set if the server may hold a later statement of the root key.
+        self.needs_statement = False
+        # It runs after each TLS handshake, and its exception precedes the request.
+        self.confirm_handshake: Callable[[Connection], None] = lambda _: None
+        # The server may end the handshake of a hedge that exceeds its budget.
+        self.is_declinable = False
+        self.link = link
         self._revoked_count = 0
         self.was_dialed = self.was_shed = self._is_aborted = False
 
     def connect(self) -> None:
-        link, start_time = self._link, time.monotonic()
+        link, start_time = self.link, time.monotonic()
         self._revoked_count = len(link.directory.revoked.names)
         self.timeout = self._compute_timeout(0, self.dial_timeout_seconds)
         self._open_socket()
-        self.was_dialed = True
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
+        self.was_dialed = True
         self.sock.settimeout(self._compute_timeout(0, self.handshake_timeout_seconds))
         standby_token, self.standby_token = self.standby_token, b""
         try:
-            self.sock = link.wrap_socket(self.sock, standby_token)
+            self.sock = link.wrap_socket(self.sock, standby_token, is_declinable=self.is_declinable)
             self.sock.do_handshake()
             link.directory.revoked.check_peer(self.sock)
         except OSError as error:
             self.close()
+            self.needs_statement = isinstance(error, ssl.SSLCertVerificationError)
             # An overloaded server closes connections that have waited.
             was_queued = time.monotonic() - dial_time >= dial_time - start_time + _MIN_QUEUE_SECONDS
             self.was_shed = was_queued and not isinstance(error, TimeoutError)
@@ -116,13 +129,14 @@ class Connection(http.client.HTTPConnection):
             raise
         self.progress_time = time.monotonic()
         link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
+        self.confirm_handshake(self)
 
     def _open_socket(self) -> None:
         """Connect to the first reachable address. `socket.create_connection` cannot set options before it connects."""
         addresses = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
         for index, (family, _, _, _, address) in enumerate(addresses):
             try:
-                self.sock = _connect_socket(family, address, self.timeout, self._link.has_credential)
+                self.sock = _connect_socket(family, address, self.timeout, self.link.has_credential)
                 return
             except OSError:
                 if index == len(addresses) - 1:
@@ -137,7 +151,7 @@ class Connection(http.client.HTTPConnection):
 
     def post_request(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
         """Return the status and the body of the response."""
-        if self._revoked_count != len(self._link.directory.revoked.names):
+        if self._revoked_count != len(self.link.directory.revoked.names):
             self.close()
         if self.sock is not None:
             try:
@@ -151,7 +165,7 @@ class Connection(http.client.HTTPConnection):
     def _compute_timeout(self, byte_count: int, fixed_seconds: float = 0.0) -> float:
         if self._is_aborted:
             raise ConnectionAbortedError("the call has ended")
-        allowance = _ROUND_TRIPS_PER_TIMEOUT * self._link.round_trip_seconds + byte_count / _MIN_BYTES_PER_SECOND
+        allowance = ROUND_TRIPS_PER_TIMEOUT * self.link.round_trip_seconds + byte_count / _MIN_BYTES_PER_SECOND
         return fixed_seconds or self.timeout_seconds + allowance
 
     def _exchange_messages(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
@@ -161,7 +175,7 @@ class Connection(http.client.HTTPConnection):
         if self.waits_for_majority:
             headers = headers | {_WAIT_HEADER: "1"}
         try:
-            self.request("POST", path, body, headers | {SERVER_LIST_HEADER: self._link.directory.get_tag()})
+            self.request("POST", path, body, headers | {SERVER_LIST_HEADER: self.link.directory.get_tag()})
         except (ConnectionError, ssl.SSLError) as write_error:
             # A server may refuse a request, and close the connection before it has read the body.
             try:
@@ -174,8 +188,10 @@ class Connection(http.client.HTTPConnection):
         with self.getresponse() as response:
             self.response_time = time.monotonic()
             if (session := tls_socket.session) is not None and session.has_ticket:
-                self._link.tls_sessions[self._revoked_count] = session
-            self._link.directory.learn_servers(self.server, response.headers.get(SERVER_LIST_HEADER, ""))
+                self.link.tls_sessions[self._revoked_count] = session
+            server_list = response.headers.get(SERVER_LIST_HEADER, "")
+            self.link.directory.learn_servers(self.server, server_list)
+            self.needs_statement = self.link.directory.find_sequence(server_list) > self.link.sequence
             body = response.read(_MAX_RESPONSE_SIZE)
             if response.length or len(body) == _MAX_RESPONSE_SIZE:
                 raise http.client.HTTPException(f"response is truncated or too large after {len(body)} bytes")

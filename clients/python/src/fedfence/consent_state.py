@@ -18,6 +18,9 @@ class StudyConsent:
     mandate_index: int = 0
     grant: SignedPayload | None = None
 
+    def list_device_keys(self) -> tuple[bytes, ...]:
+        return write.device_keys if self.grant and isinstance(write := self.grant.parse_write(), Grant) else ()
+
 
 @dataclass
 class ConsentState:
@@ -26,7 +29,7 @@ class ConsentState:
     # Position of the latest known write that ended all mandates.
     all_studies_position: int = 0
     studies: dict[int, StudyConsent] = field(default_factory=dict)
-    # Signed writes that have no receipt, oldest first.
+    # Signed grants that have no receipt, oldest first.
     unacknowledged: list[SignedPayload] = field(default_factory=list)
     # The terms that the grants sign, with their study's round duration in milliseconds.
     round_ms_by_terms: dict[Terms, int] = field(default_factory=dict)
@@ -34,7 +37,7 @@ class ConsentState:
     uses_authorized_key: bool = False
     # Names of granted studies, so that a revocation by name needs no lookup.
     study_ids: dict[str, int] = field(default_factory=dict)
-    # The revocations that the ledger has not answered, by nonce. A StateStore keeps them in its directory.
+    # The outbox, by nonce. A StateStore keeps it in its directory.
     requests: dict[bytes, RevocationRequest] = field(default_factory=dict)
 
     @classmethod
@@ -116,40 +119,54 @@ class ConsentState:
     def find_study_name(self, study_id: int) -> str:
         return next((name for name, known_id in self.study_ids.items() if known_id == study_id), "")
 
-    def list_revocations(self, study_id: int | None = None, name: str = "") -> list[RevocationRequest]:
-        """Return the pending requests that no other replaces, of one study, or all if `study_id` is None."""
-        # Earlier releases stored only signed writes.
-        requests = {
-            write.header.nonce: RevocationRequest(
-                write.header.cluster_id, write.study_id, self.find_study_name(write.study_id), write.header.nonce
-            )
-            for signed in self.unacknowledged
-            if isinstance(write := signed.parse_write(), Revocation)
-        } | self.requests
-        replaced_nonces = {nonce for request in requests.values() for nonce in request.replaced_nonces}
+    def list_unsent_requests(self) -> list[RevocationRequest]:
+        """Return those that the current cluster has yet to answer."""
+        replaced = {nonce for request in self.requests.values() for nonce in request.replaced_nonces}
         return [
-            request
-            for request in requests.values()
-            if request.nonce not in replaced_nonces
-            and (study_id is None or request.may_affect_study(study_id, name or self.find_study_name(study_id)))
+            request for request in self.requests.values() if request.needs_sending() and request.nonce not in replaced
         ]
 
-    def remove_revocation(self, request: RevocationRequest) -> None:
-        """Remove the request, those that it replaces, and their signed writes."""
-        nonces = request.list_nonces()
-        self.requests = {nonce: other for nonce, other in self.requests.items() if nonce not in nonces}
-        self.unacknowledged = [item for item in self.unacknowledged if item.parse_write().header.nonce not in nonces]
+    def list_revocations(self, study_id: int | None = None, name: str = "") -> list[RevocationRequest]:
+        """Return the requests without an answer that may end the study's mandate, or all if `study_id` is None."""
+        pending = [request for request in self.list_unsent_requests() if not request.answer]
+        if study_id is None or not pending:
+            return pending
+        name, keys = (
+            name or self.find_study_name(study_id),
+            self.studies.get(study_id, StudyConsent()).list_device_keys(),
+        )
+        return [request for request in pending if request.may_end_mandate(study_id, name, keys)]
 
-    def list_revocation_nonces(self) -> set[bytes]:
-        """Return those of the pending requests, and of the requests that they replace."""
-        return {nonce for request in self.list_revocations() for nonce in request.list_nonces()}
+    def add_request(self, request: RevocationRequest) -> None:
+        """Add or update the entry, unless that would undo an answer."""
+        if request.answer or not self.requests.get(request.nonce, request).answer:
+            self.requests[request.nonce] = request
+
+    def import_signed_revocations(self) -> None:
+        """Move the signed revocations that earlier releases stored into the outbox."""
+        for signed in self.unacknowledged:
+            if isinstance(write := signed.parse_write(), Revocation):
+                header, name = write.header, self.find_study_name(write.study_id)
+                request = RevocationRequest(
+                    header.cluster_id, write.study_id, name, header.nonce, header.key_generation
+                )
+                self.requests.setdefault(request.nonce, request)
+                self.remove_unacknowledged(signed)
 
     def apply_answers(self) -> None:
-        """Drop the mandates and the requests that each entry with `is_answer` names, and the entry."""
-        for answer in [request for request in self.requests.values() if request.is_answer]:
-            for mandate in answer.mandates:
+        """End the mandates that the answered requests cover. So storing an answer needs no lock on the state."""
+        for request in self.requests.values():
+            if not request.answer or request.needs_sending():
+                continue
+            for mandate in request.mandates:
                 self.drop_mandate(mandate.study, mandate.position)
-            self.remove_revocation(answer)
+            study_id, position = request.study_id or self.study_ids.get(request.study_name, 0), request.answer.position
+            if study_id or request.is_for_all_studies():
+                self.record_revocation(study_id, position)
+            elif request.device_key and position:
+                for known_id, known in self.studies.items():
+                    if request.device_key in known.list_device_keys():
+                        self.drop_mandate(known_id, known.position)
 
     def drop_mandate(self, study_id: int, position: int) -> None:
         """Record that the mandate at `position` has ended, by a write whose position is unknown."""

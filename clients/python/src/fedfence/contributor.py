@@ -3,25 +3,28 @@
 import math
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from fedfence.code_errors import unwrap_client
-from fedfence.columns_file import FieldColumns, merge_columns
 from fedfence.compact import allows_compact_payload, compact_payload
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device_messages import Assignment, MandateSigner
 from fedfence.encoding import get_integer
 from fedfence.errors import (
+    AppTooOldError,
     InvalidDataError,
     MandateExpiredError,
     NoExamplesError,
     NoMandateError,
+    NoRecordsError,
     NotEligibleError,
     NotPermittedError,
+    NotReadyError,
     RejectionError,
     TrainingCodeError,
     UnavailableError,
@@ -29,11 +32,11 @@ from fedfence.errors import (
 )
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
-from fedfence.query import Evaluation, parse_query
+from fedfence.query import RecordQuery, parse_query
 from fedfence.session import Selection
-from fedfence.spending import find_listed_mandate, list_device_mandates
+from fedfence.spending import find_listed_mandate, get_earlier_grant_limit, list_device_mandates
 from fedfence.terms import Terms
-from fedfence.training import ClientCall, FitClient, Scalar, Update, encode_answer
+from fedfence.training import ClientCall, FitClient, Scalar, Update, answer_query
 from fedfence.transport import start_thread
 from fedfence.watchdog import Watchdog
 
@@ -41,10 +44,8 @@ RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
 
 # The interval at which a waiting device looks for a revocation in its files.
 POLL_SECONDS = 0.5
-# Bounds how long a read of the mandates delays a check-in.
+# Bounds the attempts of a ledger read within a session.
 MANDATE_READ_ATTEMPT_COUNT = 4
-# Bounds how long an unreachable ledger delays training.
-_OPTIONAL_READ_TIMEOUT_SECONDS = 5
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
 _OTHER_CRITERIA_MESSAGE = "participant was built for other eligibility criteria: select the records and build it again"
 
@@ -55,6 +56,28 @@ def report_unreadable_mandates() -> Iterator[None]:
         yield
     except (OSError, InvalidDataError) as error:
         raise NoMandateError(f"mandate cannot be read: {error}") from error
+
+
+class _ReadError(NotReadyError):
+    """A failure of a function that supplies data. It does not receive the model, so the model cannot cause one."""
+
+
+@contextmanager
+def _report_unreadable_records(terms: Terms | None) -> Iterator[None]:
+    """Outside a private study, the app gets its own exception."""
+    try:
+        yield
+    except Exception as error:
+        if terms and terms.privacy:
+            raise _ReadError(f"device cannot read its records: {error!r}") from error
+        raise
+
+
+def _is_empty(values: Any) -> bool:
+    try:
+        return all(map(_is_empty, values.values())) if isinstance(values, Mapping) else len(values) == 0
+    except TypeError:
+        return False
 
 
 def build_read_limits(deadline: float, check_cancellation: Callable[[], None]) -> dict[str, Any]:
@@ -83,14 +106,19 @@ class Contributor:
     read_columns: Callable[[str, tuple[str, ...]], Any] | None
     config: dict[str, Scalar]
     tensor_names: Sequence[str] | None
-    is_eligible: Callable[[Terms], bool] | None
+    is_eligible: Callable[[Terms], bool | None] | None
     read_records: RecordReader | None
     required_fields: frozenset[str] = frozenset()
     skips_evaluation: bool = False
     # The app has selected its records by these criteria, because no function that supplies data receives any.
     criteria: frozenset[tuple[str, str, str]] | None = None
-    # Without read_columns, the app may read every column of this and all earlier mandates.
-    _signed_columns: FieldColumns = field(default_factory=dict)
+    # The columns that a wrapped client reads, by field, if the app has declared them.
+    declared_columns: Mapping[str, Collection[str]] | None = None
+    # Set from a successful check_readiness until the end of the session, or a NotReadyError.
+    is_ready: bool = False
+    # The result of _check_removed_columns for one version of the terms.
+    _checked_terms_version: int = 0
+    _has_removed_columns: bool = False
     _trainer_lock: threading.Lock = field(default_factory=threading.Lock)
     # The terms of the mandate at the adopted position, or of its latest assignment.
     _adopted_position: int = 0
@@ -115,22 +143,57 @@ class Contributor:
         """Evaluate eligibility, once per grant."""
         if mandate.position == self._adopted_position:
             return
-        if mandate.terms and not self.read_columns:
-            columns = merge_columns(self._signed_columns, mandate.terms.columns)
-            self._signed_columns = self.patient.spending_file.record_signed_columns(self.study_id, columns)
+        if mandate.terms and mandate.terms.sample_definition is not None:
+            raise AppTooOldError(
+                "terms define their columns under samples, whose codes and windows the Python library cannot enforce: "
+                "use the Go or phone library, or 'fedfence device run'"
+            )
+        self.is_ready, self._checked_terms_version = False, 0
         criteria = _get_criteria(mandate)
         if self.criteria is None:
             self.criteria = criteria
         if criteria != self.criteria:
             # The participant may be built for a later grant, of which it learns by checking in. It serves no round.
             if self._adopted_position:
-                raise NotEligibleError(_OTHER_CRITERIA_MESSAGE)
+                raise AppTooOldError(_OTHER_CRITERIA_MESSAGE)
         elif mandate.terms and self.is_eligible:
-            if not self.patient.spending_file.decide_eligibility(mandate, mandate.terms, self.is_eligible):
-                raise NotEligibleError("device has no eligible records for the study")
+            evaluate_eligibility = partial(self._evaluate_eligibility, mandate)
+            decision = self.patient.spending_file.decide_eligibility(mandate, mandate.terms, evaluate_eligibility)
+            if not decision:
+                raise (NoRecordsError if decision is None else NotEligibleError)(
+                    "device has no eligible records for the study"
+                )
         elif mandate.terms and mandate.terms.criteria:
-            raise NotEligibleError("terms have eligibility criteria, so the participant needs is_eligible")
+            raise AppTooOldError("terms have eligibility criteria, so the participant needs is_eligible")
         self._adopted_position, self._terms = mandate.position, mandate.terms
+
+    def _evaluate_eligibility(self, mandate: Mandate, terms: Terms) -> bool | None:
+        """Return None if the device has no record yet."""
+        result = self.is_eligible(terms) if self.is_eligible else None
+        if not result and terms.criteria and self._may_read_outside_round(mandate):
+            return None if all(map(_is_empty, self._read_fields(terms.columns).values())) else result
+        return result
+
+    def check_readiness(self, mandate: Mandate) -> None:
+        """Read the records of a private study before a session's first check-in, and after a NotReadyError."""
+        if not self.is_ready and self._terms and self._terms.privacy and self._may_read_outside_round(mandate):
+            with _report_unreadable_records(self._terms):
+                self._read_fields(self._terms.columns)
+        self.is_ready = True
+
+    def _may_read_outside_round(self, mandate: Mandate) -> bool:
+        """`read_field` receives no columns, so after an earlier grant it waits for _check_removed_columns."""
+        is_unchecked = not self._checked_terms_version and get_earlier_grant_limit(self.patient.client, mandate)
+        return bool(self.read_columns) or not (is_unchecked or self._has_removed_columns)
+
+    def _read_fields(
+        self, columns_by_field: Mapping[str, tuple[str, ...]], check_cancellation: Callable[[], None] = lambda: None
+    ) -> dict[str, Any]:
+        data = {}
+        for name, columns in sorted(columns_by_field.items()):
+            check_cancellation()
+            data[name] = self.read_columns(name, columns) if self.read_columns else self.read_field(name)
+        return data
 
     def compute_terms_hash(self) -> bytes:
         return self._terms.compute_hash() if self._terms else b""
@@ -163,21 +226,17 @@ class Contributor:
         assignment = selection.assignment
         expiry_time = selection.convert_ledger_time(mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS)
         self._expiry_times = {mandate.position: expiry_time}
-        if isinstance(self.patient, LinkedPatient) and not self.read_columns:
-            limits = build_read_limits(selection.compute_training_deadline(), check_cancellation)
-            self._signed_columns = self.patient.complete_columns(mandate, self._signed_columns, **limits)
         self._check_assignment(mandate, assignment)
+        if self._terms:
+            self._terms.check_model_graph(assignment.model)
+        self._check_removed_columns(selection, check_cancellation)
         compute_update = self._choose_computation(selection, check_cancellation)
         privacy = self._terms.privacy if self._terms else None
         check_cancellation()
         if not privacy:
             update = compute_update()
             return Contribution(self._sign_update(mandate, assignment, update), update)
-        now = time.monotonic()
-        read_deadline = now + min(_OPTIONAL_READ_TIMEOUT_SECONDS, (selection.compute_upload_deadline() - now) / 4)
-        self.patient.spending_file.charge_budget(
-            mandate, privacy, **build_read_limits(read_deadline, check_cancellation)
-        )
+        self.patient.spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
         zeros = Update(bytes(2 * assignment.count_clipped_values()))
         watchdog = Watchdog(
             self.patient, mandate, selection, self._sign_update(mandate, assignment, zeros), expiry_time
@@ -187,7 +246,7 @@ class Contributor:
             check_cancellation()
             if isinstance(result, Update):
                 return Contribution(self._sign_update(mandate, assignment, result), result, None, watchdog)
-            if not isinstance(result, TrainingCodeError):
+            if not isinstance(result, TrainingCodeError | _ReadError):
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
                 return Contribution(watchdog.upload, zeros, result, watchdog)
         except BaseException:
@@ -222,11 +281,38 @@ class Contributor:
             raise NotPermittedError(f"client reads the fields {excess}, which the round does not ask for")
         if _get_criteria(mandate) != self.criteria:
             raise NotPermittedError(_OTHER_CRITERIA_MESSAGE)
-        if terms and any(
-            columns and set(self._signed_columns.get(name, ())) - set(columns)
-            for name, columns in terms.columns.items()
-        ):
-            raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
+
+    def _check_removed_columns(self, selection: Selection, check_cancellation: Callable[[], None]) -> None:
+        """An app that neither receives nor declares its columns may read any that the study has ever listed."""
+        terms, version = self._terms, selection.assignment.terms_version
+        if self.read_columns or not terms:
+            return
+        if self.declared_columns is not None:
+            if _lacks_columns(terms, self.declared_columns):
+                raise NotPermittedError(f"client reads {self.declared_columns}, but the terms list {terms.columns}")
+            return
+        if version != self._checked_terms_version:
+            limits = build_read_limits(selection.compute_training_deadline(), check_cancellation)
+            earlier_terms = self._fetch_earlier_terms(version, **limits)
+            self._has_removed_columns = any(_lacks_columns(terms, earlier.columns) for earlier in earlier_terms)
+            self._checked_terms_version = version
+        if self._has_removed_columns:
+            raise NotPermittedError(
+                "an amendment has removed columns, so the participant needs read_columns, "
+                "or wrap_client a mapping from each field to its columns"
+            )
+
+    def _fetch_earlier_terms(self, end_version: int, **limits: Any) -> Iterator[Terms]:
+        request = {"studyId": self.study_id, "firstVersion": 1}
+        while request["firstVersion"] < end_version:
+            if not (
+                versions := self.patient.client.call_ledger("StudyService/ListTerms", request, **limits).get("terms")
+            ):
+                raise UnavailableError(f"ledger lists no terms of version {request['firstVersion']}")
+            for version in versions:
+                if get_integer(version, "version") < end_version and (terms := Terms.parse_json(version)):
+                    yield terms
+            request["firstVersion"] = get_integer(versions[-1], "version") + 1
 
     def _choose_computation(self, selection: Selection, check_cancellation: Callable[[], None]) -> Callable[[], Update]:
         """Decide without patient data, so that a device that declines reveals nothing and spends no budget."""
@@ -234,16 +320,22 @@ class Contributor:
         if not assignment.query_kind:
             return lambda: self._prepare_call(selection, check_cancellation).train_update()
         query = parse_query(assignment.query_kind, assignment.query_definition, assignment.parameter_count)
-        if isinstance(query, Evaluation):
-            if self.skips_evaluation:
-                raise UnsupportedQueryError("round evaluates the model, and the wrapped client has no method evaluate")
-            return lambda: self._prepare_call(selection, check_cancellation).evaluate_model(query)
-        if read_records is None:
-            raise UnsupportedQueryError("round computes statistics, and the participant has no read_records")
-        names = [column.name for column in query.columns]
-        if unsigned := set(names).difference(*self._terms.columns.values() if self._terms else ()):
+        names, terms = query.list_column_names(), self._terms
+        if self.skips_evaluation and not isinstance(query, RecordQuery):
+            raise UnsupportedQueryError("round evaluates the model, and the wrapped client has no method evaluate")
+        if names and read_records is None:
+            raise UnsupportedQueryError("round's query reads columns, and the participant has no read_records")
+        if unsigned := set(names).difference(*terms.columns.values() if terms else ()):
             raise NotPermittedError(f"query names the columns {sorted(unsigned)}, which the terms do not list")
-        return lambda: encode_answer(query.compute_values(read_records(names)), assignment)
+
+        def compute_answer() -> Update:
+            with _report_unreadable_records(terms):
+                records = read_records(names) if names and read_records else {}
+            return answer_query(
+                query, assignment, records, terms, lambda: self._prepare_call(selection, check_cancellation)
+            )
+
+        return compute_answer
 
     def _run_in_background(
         self, selection: Selection, compute_update: Callable[[], Update], check_cancellation: Callable[[], None]
@@ -272,18 +364,28 @@ class Contributor:
         return future.result()
 
     def _prepare_call(self, selection: Selection, check_cancellation: Callable[[], None]) -> ClientCall:
-        data, columns = {}, self._terms.columns if self._terms else {}
-        for name in sorted(selection.assignment.scope.fields):
-            check_cancellation()
-            data[name] = self.read_columns(name, columns.get(name, ())) if self.read_columns else self.read_field(name)
+        columns = self._terms.columns if self._terms else {}
+        with _report_unreadable_records(self._terms):
+            fields = selection.assignment.scope.fields
+            data = self._read_fields({name: columns.get(name, ()) for name in fields}, check_cancellation)
         check_cancellation()
         if (client := unwrap_client(self.build_client(data))) is None:
             raise NoExamplesError("build_client returned None")
         check_cancellation()
         # The models of cluster version 1, whose terms list no columns, are all in their clients' order.
         return ClientCall.prepare_call(
-            client, selection, self.config, self.tensor_names, keeps_file_order=not any(columns.values())
+            client,
+            selection.assignment,
+            self.config,
+            self.tensor_names,
+            keeps_file_order=not any(columns.values()),
+            deadline=selection.compute_training_deadline(),
         )
+
+
+def _lacks_columns(terms: Terms, columns_by_field: Mapping[str, Collection[str]]) -> bool:
+    """Terms of cluster version 1 list no columns, and permit all."""
+    return any(listed and set(columns_by_field.get(name, ())) - set(listed) for name, listed in terms.columns.items())
 
 
 def _get_criteria(mandate: Mandate) -> frozenset[tuple[str, str, str]]:

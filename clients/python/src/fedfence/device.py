@@ -10,16 +10,7 @@ from typing import TypeVar
 
 from fedfence.client import Client
 from fedfence.connection import Connection
-from fedfence.device_messages import (
-    Appointment,
-    MandateSigner,
-    SessionReply,
-    StudyCheckIn,
-    StudyOutcome,
-    encode_session_check_in,
-    parse_assignment,
-    parse_session_reply,
-)
+from fedfence.device_messages import SessionReply, StudyCheckIn, encode_session_check_in, parse_session_reply
 from fedfence.errors import InvalidDataError, RefusalError
 from fedfence.keys import PrivateKey
 from fedfence.transport import RetryableError, RetryBudget
@@ -29,10 +20,6 @@ CHECK_IN_RETRY_BUDGET = RetryBudget(failure_count=5, congestion_count=2)
 UPLOAD_RETRY_BUDGET = RetryBudget(failure_count=8, congestion_count=4)
 
 _Result = TypeVar("_Result")
-
-
-class _ScheduledRefusalError(RefusalError):
-    appointment: Appointment
 
 
 class Device:
@@ -89,51 +76,21 @@ class Device:
     ) -> SessionReply:
         """A reply also means that `upload`, if any, was accepted."""
 
-        def encode_body() -> bytes:
+        def post_check_in() -> bytes:
             stay_seconds = self._window_end_time - time.monotonic()
-            return (
-                encode_session_check_in(self._client.cluster_id, self._key, self.token, stay_seconds, studies) + upload
-            )
+            check_in = encode_session_check_in(self._client.cluster_id, self._key, self.token, stay_seconds, studies)
+            return self._post_request(connection, "/v3/session", check_in + upload)
 
         try:
-            body = self._post_with_token(connection, "/v3/session", encode_body, "bad_token")
+            body = post_check_in()
         except RefusalError as refusal:
-            if refusal.code != "malformed":
+            if refusal.code != "bad_token" or not self.token:
                 raise
-            # During a rolling upgrade, an aggregator may not know the path yet.
-            if upload:
-                self.send_upload(connection, upload)
-            due = [study for study in studies if study.is_due and not upload]
-            outcomes = {study.study_id: self._check_in_separately(connection, study) for study in due}
-            return SessionReply(self.token, 0, outcomes)
+            self.token = b""
+            body = post_check_in()
         reply = SessionReply(self.token, 0, {}) if upload and not body else parse_session_reply(body)
         self.token = reply.token
         return reply
-
-    def _check_in_separately(self, connection: Connection, study: StudyCheckIn) -> StudyOutcome:
-        def encode_body() -> bytes:
-            signer = MandateSigner(self._client.cluster_id, self._key, study.study_id, study.mandate_index)
-            return signer.encode_check_in(self.token, study.terms_hash, study.appointment_proof)
-
-        try:
-            body = self._post_with_token(connection, "/v2/check-in", encode_body, "bad_signature")
-        except _ScheduledRefusalError as refusal:
-            return StudyOutcome(refusal.appointment, refusal)
-        except RefusalError as refusal:
-            return StudyOutcome(Appointment(), refusal)
-        self.token, appointment, assignment = parse_assignment(body)
-        return StudyOutcome(appointment, assignment)
-
-    def _post_with_token(
-        self, connection: Connection, path: str, encode_body: Callable[[], bytes], invalid_token_code: str
-    ) -> bytes:
-        try:
-            return self._post_request(connection, path, encode_body())
-        except RefusalError as refusal:
-            if refusal.code != invalid_token_code or not self.token:
-                raise
-        self.token = b""
-        return self._post_request(connection, path, encode_body())
 
     def _post_request(self, connection: Connection, path: str, body: bytes) -> bytes:
         headers = {"Content-Type": "application/octet-stream"} | self.reuse_headers
@@ -147,10 +104,6 @@ def _parse_refusal(status: int, body: bytes) -> RefusalError | RetryableError:
     try:
         content = json.loads(body)
         code, message, retry_after_ms = content["code"], content["message"], int(content.get("retry_after_ms", 0))
-        if "appointment" in content:
-            refusal = _ScheduledRefusalError(code, message, retry_after_ms)
-            refusal.appointment = Appointment.parse_json(content["appointment"])
-            return refusal
     except (KeyError, TypeError, ValueError):
         return RetryableError(f"response has HTTP status {status} and a body that is not a refusal")
     if status >= HTTPStatus.INTERNAL_SERVER_ERROR:

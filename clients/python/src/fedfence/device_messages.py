@@ -136,15 +136,7 @@ def parse_session_reply(body: bytes) -> SessionReply:
     return SessionReply(token, grant_position, outcomes)
 
 
-def parse_assignment(body: bytes) -> tuple[bytes, Appointment, Assignment]:
-    """Parse the reply to the check-in for one study. The first result is the token."""
-    reader = Reader(body)
-    ticket, token, time_ms = reader.read_struct("16s16sq")
-    appointment, terms_document = Appointment.read_bytes(reader), reader.read_long()
-    return token, appointment, parse_task(reader.read_bytes(reader.count_remaining()), ticket, time_ms, terms_document)
-
-
-def parse_task(task: bytes, ticket: bytes, time_ms: int, terms_document: bytes, encodings: int = 0) -> Assignment:
+def parse_task(task: bytes, ticket: bytes, time_ms: int, terms_document: bytes, encodings: int) -> Assignment:
     reader = Reader(task)
     terms_hash, charge, max_scale_exponent, has_clipping_indicator, learning_rate = reader.read_struct("32sQB?d")
     query_kind, query_definition, model_hash = reader.read_text(), reader.read_long(), reader.read_bytes(32)
@@ -187,12 +179,6 @@ class MandateSigner:
     key: PrivateKey
     study_id: int
     mandate_index: int
-
-    def encode_check_in(self, token: bytes, terms_hash: bytes, appointment_proof: bytes) -> bytes:
-        """Return the check-in for one study. It proves the key with `token`, or with a signature if that is empty."""
-        fields = struct.pack(">II", self.study_id, self.mandate_index) + encode_prefixed(self.key.public_key)
-        proof = encode_prefixed(token or self._sign_fields("fedfence/check-in/1", fields))
-        return fields + proof + struct.pack("32s", terms_hash) + encode_prefixed(appointment_proof)
 
     def encode_upload(self, assignment: Assignment, weight: int, payload: bytes, scale_exponent: int) -> bytes:
         fields = struct.pack(">IQ32s", self.study_id, assignment.round, assignment.parent_model_hash)

@@ -78,3 +78,14 @@ class Reader:
             if byte < 0x80:
                 return value
         raise InvalidDataError("varint is longer than 10 bytes")
+
+
+def read_protobuf_fields(data: bytes) -> dict[int, int | bytes]:
+    """Return the last value of each field number in a Protobuf message of varint and length-delimited fields."""
+    reader = Reader(data)
+    fields: dict[int, int | bytes] = {}
+    while reader.count_remaining():
+        number, wire_type = divmod(reader.read_varint(), 8)
+        value = reader.read_varint()
+        fields[number] = value if wire_type == 0 else reader.read_bytes(value)
+    return fields

@@ -60,6 +60,26 @@ class NotEligibleError(NoMandateError):
     """The device has no eligible records for the study."""
 
 
+class NoRecordsError(NotEligibleError):
+    """The device has no record yet, so its eligibility is undecided."""
+
+
+class AppTooOldError(NotEligibleError):
+    """The participant cannot serve the study's terms with any records."""
+
+
+class MissingColumnError(FedfenceError):
+    """Raise it from a function that supplies data. The patient and the researcher then see the column's name."""
+
+    def __init__(self, column: str) -> None:
+        super().__init__(f"records lack the column {column!r}")
+        self.column = column
+
+
+class NotReadyError(FedfenceError):
+    """The device cannot read its records now. It spends no budget, and does not check in until a read succeeds."""
+
+
 class NoExamplesError(FedfenceError):
     """`fit` reported 0 examples."""
 

@@ -28,15 +28,24 @@ def read_json_file(path: Path, version_key: str = "format_version", max_version:
 
 
 def write_json_file(path: Path, content: JsonObject) -> None:
-    """The caller must hold the lock, so any temporary file is that of a killed writer. It may hold keys."""
-    for temporary in path.parent.glob(glob.escape(path.name) + ".tmp-*"):
-        temporary.unlink(missing_ok=True)
-    write_file(path, json.dumps(content, indent=2).encode() + b"\n")
+    """The caller must hold the lock, so any temporary file is that of a killed writer, and this write replaces it.
+
+    Other programs choose random names. A search for those lists the whole directory, so only a file with keys gets one.
+    """
+    temporary_path = path.with_name(path.name + ".tmp-locked")
+    has_keys = "device_key" in content
+    for leftover in path.parent.glob(glob.escape(path.name) + ".tmp-*") if has_keys else [temporary_path]:
+        leftover.unlink(missing_ok=True)
+    data = json.dumps(content, indent=2).encode() + b"\n"
+    _replace_file(path, data, os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), temporary_path)
 
 
 def write_file(path: Path, data: bytes) -> None:
     """Replace `path` with a file of mode 0600. After a crash, it has either its old or its new content."""
-    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=path.name + ".tmp-")
+    _replace_file(path, data, *tempfile.mkstemp(dir=path.parent, prefix=path.name + ".tmp-"))
+
+
+def _replace_file(path: Path, data: bytes, descriptor: int, temporary_name: FilePath) -> None:
     try:
         with os.fdopen(descriptor, "wb") as file:
             file.write(data)

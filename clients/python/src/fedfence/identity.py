@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from fedfence.client import Client
@@ -45,16 +45,24 @@ class Identity:
                 ConsentState.parse_json({"study_ids": content.get("study_ids", {})} | content["state"]),
                 content,
             )
+            writes = identity.state.list_writes()
+            identity.state.import_signed_revocations()
             if identity.cluster_id in client.previous_cluster_ids:
-                # The restore from a backup ended every mandate, but the patient may have granted again elsewhere.
-                identity.cluster_id, previous = client.cluster_id, identity.state
-                identity.state = ConsentState(previous.key_generation, uses_authorized_key=previous.uses_authorized_key)
-                identity.state.requests = {request.nonce: request for request in previous.list_revocations()}
+                identity._follow_restore(client)
             if identity.cluster_id != client.cluster_id:
                 raise InvalidDataError(f"cluster_id is {identity.cluster_id.hex()}, expected {client.cluster_id.hex()}")
-            for write in identity.state.list_writes():
-                write.verify_write(identity.cluster_id, identity.patient_id, identity.patient_key.public_key)
+            for write in writes:
+                write.verify_write(client.list_cluster_ids(), identity.patient_id, identity.patient_key.public_key)
         return identity
+
+    def _follow_restore(self, client: Client) -> None:
+        """A restore from an incomplete log suspends the mandates, and reuses positions and study IDs."""
+        state = self.state
+        if not client.keeps_mandates_of(self.cluster_id):
+            self.state = ConsentState(
+                state.key_generation, uses_authorized_key=state.uses_authorized_key, requests=state.requests
+            )
+        self.cluster_id, self.state.unacknowledged = client.cluster_id, []
 
     def save_file(self, path: Path) -> None:
         """The caller must hold the lock from before it loads the identity."""
@@ -69,11 +77,17 @@ class Identity:
         }
         write_json_file(path, self.content | content)
 
-    def build_header(self) -> Header:
-        return Header(self.cluster_id, self.patient_id, self.state.key_generation)
+    def build_header(self, client: Client) -> Header:
+        return Header(client.cluster_id, self.patient_id, self.state.key_generation)
 
-    def sign_payload(self, payload: bytes) -> SignedPayload:
-        return SignedPayload.sign_payload(payload, self.patient_key, is_patient_key=not self.state.uses_authorized_key)
+    def sign_payload(self, payload: bytes, earlier_payload: bytes = b"") -> SignedPayload:
+        """`earlier_payload` is `payload` without its validity, if it has one."""
+        signed = SignedPayload.sign_payload(
+            payload, self.patient_key, is_patient_key=not self.state.uses_authorized_key
+        )
+        if earlier_payload in (b"", payload):
+            return signed
+        return replace(signed, earlier_format_signature=self.patient_key.sign_message(earlier_payload))
 
 
 class IdentityFile:
@@ -81,15 +95,15 @@ class IdentityFile:
 
     def __init__(self, path: Path, client: Client, patient_key: PrivateKey) -> None:
         self._path, self._client, self._patient_key = path, client, patient_key
-        self._cache: tuple[bytes | None, ConsentState] = None, ConsentState()
+        self._cache: tuple[tuple[bytes, bytes] | None, ConsentState] = None, ConsentState()
 
     def load_state(self) -> ConsentState:
         # A waiting Participant polls this. A modification time is too coarse to reveal every revocation.
-        content, (cached_content, state) = self._path.read_bytes(), self._cache
-        if content != cached_content:
+        key, (cached_key, state) = self._read_cache_key(), self._cache
+        if key != cached_key:
             state = self._load_identity().state
-            if self._path.read_bytes() == content:
-                self._cache = content, state
+            if self._read_cache_key() == key:
+                self._cache = key, state
         return state
 
     @contextmanager
@@ -98,6 +112,9 @@ class IdentityFile:
             identity = self._load_identity()
             yield identity.state
             identity.save_file(self._path)
+
+    def _read_cache_key(self) -> tuple[bytes, bytes]:
+        return self._client.cluster_id, self._path.read_bytes()
 
     def _load_identity(self) -> Identity:
         identity = Identity.load_file(self._path, self._client)

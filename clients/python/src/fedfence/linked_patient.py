@@ -10,7 +10,6 @@ from typing import Any
 
 from fedfence.client import Client, Study
 from fedfence.codes import format_device_key, format_pairing_code, parse_pairing_code
-from fedfence.columns_file import COMPLETE_COLUMNS, FieldColumns, merge_columns
 from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
 from fedfence.consent_state import ConsentState, StudyConsent
 from fedfence.encoding import JsonObject, decode_base64, get_integer
@@ -29,16 +28,12 @@ from fedfence.receipt import Receipt, send_write
 from fedfence.revocations import RevocationDirectory, RevocationRequest, RevokedMandate
 from fedfence.revoker import Revoker
 from fedfence.schedule_file import ScheduleFile
-from fedfence.spending import SpendingFile, get_earlier_grant_limit, list_device_mandates
+from fedfence.spending import SpendingFile, list_device_mandates
 from fedfence.state_store import StateStore
 from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
-# Set if PATH.columns has been kept since the device was first paired with its patient.
-_RECORDS_COLUMNS_KEY = "records_columns"
 _LOCK_TIMEOUT_SECONDS = 10.0
-# Bounds how long a held lock of PATH.columns delays the record of all mandates' columns.
-_COLUMNS_TIMEOUT_SECONDS = 1.0
 
 
 def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = None, algorithm: str = "ed25519") -> str:
@@ -51,13 +46,10 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
         else:
             content = {_VERSION_KEY: FORMAT_VERSION, "device_key": PrivateKey.generate_random(algorithm).format_text()}
         key = PrivateKey.parse_text(content["device_key"])
-        if pairing and "pairing_code" not in content:
-            content[_RECORDS_COLUMNS_KEY] = True
-        elif pairing:
+        if pairing and "pairing_code" in content:
             previous_id, new_id = (parse_pairing_code(item["pairing_code"])[0] for item in (content, pairing))
             if previous_id != new_id:
                 _check_unlinking(path, previous_id)
-                content[_RECORDS_COLUMNS_KEY] = True
         write_json_file(path, content | pairing)
     return format_device_key(key.public_key)
 
@@ -65,9 +57,7 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
 def _check_unlinking(path: Path, patient_id: bytes) -> None:
     directory = RevocationDirectory(path, patient_id)
     requests, damaged_nonces = directory.list_requests()
-    state = ConsentState(requests={request.nonce: request for request in requests})
-    state.apply_answers()
-    if state.requests:
+    if ConsentState(requests={request.nonce: request for request in requests}).list_revocations():
         raise FedfenceError(f"the previous patient has a pending revocation in {path}.revocations: send it first")
     directory.report_damage(damaged_nonces)
 
@@ -87,13 +77,10 @@ class LinkedPatient(Revoker):
             self._device_key_text = content["device_key"]
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = pairing = parse_pairing_code(content["pairing_code"])
-        self._has_unrecorded_mandates = not content.get(_RECORDS_COLUMNS_KEY)
         # The start of the latest sync_mandates, on the monotonic clock.
         self.sync_time = -math.inf
         fingerprint = compute_fingerprint(self.device_key.public_key).hex()
-        self.mandates_file = MandatesFile(
-            self.path, f"{client.cluster_id.hex()}/{format_pairing_code(*pairing)}/{fingerprint}"
-        )
+        self.mandates_file = MandatesFile(self.path, client, f"{format_pairing_code(*pairing)}/{fingerprint}")
         schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
         super().__init__(client, StateStore(client, self.mandates_file, self.path, self.id), schedule_file)
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key, self.store)
@@ -140,17 +127,13 @@ class LinkedPatient(Revoker):
         After a NoMandateError, the call has affected no mandate of the patient that the device file now names.
         An error can be of both classes.
         """
-        # The revocation discards stored mandates, and must not wait for the record of their columns.
-        state = self.store.load_state(skips_errors=True)
         try:
-            receipts = self._revoke_study(study)
+            receipts = self._append_request(self._build_request(study))
         except FedfenceError as error:
             if pairing_error := self._find_relinking_error():
                 error_type = _UnlinkedUnavailableError if isinstance(error, UnavailableError) else NoMandateError
                 raise error_type(f"{error}; {pairing_error}") from error
             raise
-        finally:
-            self._record_mandate_columns(state)
         if pairing_error := self._find_relinking_error():
             raise pairing_error
         return receipts
@@ -160,15 +143,19 @@ class LinkedPatient(Revoker):
         error = self.find_pairing_error()
         return error if error and self.path.exists() else None
 
-    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
-        if not request.needs_lookup():
-            mandates = self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
-            request = replace(request, mandates=mandates)
-        self.store.apply_request(request)
-        return request
+    def _complete_request(self, request: RevocationRequest) -> RevocationRequest:
+        return self._add_stored_mandates(request)
 
-    def _send_request(self, request: RevocationRequest) -> list[Receipt]:
+    def _is_rejection_final(self, request: RevocationRequest, error: RejectionError) -> bool:
+        """Only that of the lookup is. After any other, the ledger may still list a mandate."""
+        return (
+            error.reason in ("not_found", "invalid_argument")
+            and request.bind_cluster(self.client.cluster_id).needs_lookup()
+        )
+
+    def _commit_request(self, request: RevocationRequest) -> list[Receipt]:
         """Also end the mandates that only the ledger lists, except those granted after a receipt of the request."""
+        request = self._look_up_study(request)
         receipts, errors, unsent = [], [], request.mandates
         while True:
             for mandate in unsent:
@@ -180,26 +167,18 @@ class LinkedPatient(Revoker):
             position_limit = min((receipt.position for receipt in receipts), default=math.inf)
             # A revocation needs no trust in the list, so an outdated pairing does not prevent it.
             listed = self._fetch_mandates()[0].list_revoked_mandates(request.study_id)
+            if request.cluster_id != self.client.cluster_id:
+                return receipts + self._commit_request(request.bind_cluster(self.client.cluster_id))
             if not (active := [mandate for mandate in listed if mandate.position < position_limit]):
                 break
-            if not self.store.load_pending_request(request):
+            if self.store.load_state(skips_errors=True).requests.get(request.nonce, request).answer:
                 # Another call has finished it, and the list may have a mandate that the patient granted after that.
                 return receipts
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
                 raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
-            request = self._add_mandates(request, unsent)
-        self._record_answer(request)
+            self.store.apply_request(request := replace(request, mandates=request.mandates + unsent))
+        self._record_success(request, 0)
         return receipts
-
-    def _add_mandates(self, request: RevocationRequest, mandates: tuple[RevokedMandate, ...]) -> RevocationRequest:
-        extended = replace(request, mandates=request.mandates + mandates)
-
-        def replace_request(state: ConsentState) -> None:
-            if request.nonce in state.requests:
-                state.requests[request.nonce] = extended
-
-        self.store.apply_update(replace_request)
-        return extended
 
     def _send_revocation(self, nonce: bytes, mandate: RevokedMandate) -> Receipt:
         header = Header(self.client.cluster_id, self.id, mandate.key_generation, nonce)
@@ -213,43 +192,13 @@ class LinkedPatient(Revoker):
 
         Sessions do this when needed, so call it only when the patient asks. `limits` are those of Client.call_ledger.
         """
-        # The list replaces the stored mandates, whose columns an earlier call may have failed to record.
-        self._record_mandate_columns(self.store.load_state(skips_errors=True))
         _, error = self._fetch_mandates(**limits)
         self.store.save_or_warn()
         if error:
             raise error
-        self._record_mandate_columns(self.store.load_state(skips_errors=True))
         if pairing_error := self.find_pairing_error():
             raise pairing_error
         return self.list_mandates()
-
-    def _record_mandate_columns(self, state: ConsentState) -> None:
-        """Store the columns of each mandate, which no participant may ever adopt."""
-        for study_id in state.studies:
-            # Damaged terms or an unreadable file stop only a participant.
-            with suppress(InvalidDataError, OSError):
-                if (mandate := state.get_mandate(study_id)) and (terms := mandate.terms):
-                    timeout_seconds = _COLUMNS_TIMEOUT_SECONDS / len(state.studies)
-                    is_first = self._has_unrecorded_mandates and not get_earlier_grant_limit(self.client, mandate)
-                    columns = merge_columns(terms.columns, COMPLETE_COLUMNS if is_first else {})
-                    self.spending_file.record_signed_columns(study_id, columns, timeout_seconds)
-
-    def complete_columns(self, mandate: Mandate, columns: FieldColumns, **limits: Any) -> FieldColumns:
-        """Add the columns of all terms that an unrecorded grant can have signed. It calls the ledger once per study."""
-        is_complete = not self._has_unrecorded_mandates or COMPLETE_COLUMNS.keys() <= columns.keys()
-        grant, position_limit = mandate.grant, get_earlier_grant_limit(self.client, mandate)
-        if is_complete or not columns or not position_limit:
-            return columns
-        request = {"studyId": grant.study_id, "firstVersion": 1}
-        while versions := self.client.call_ledger("StudyService/ListTerms", request, **limits).get("terms"):
-            for version in versions:
-                terms = Terms.parse_json(version)
-                if terms and get_integer(version, "approvalPosition") <= position_limit:
-                    columns = merge_columns(columns, terms.columns)
-            request["firstVersion"] = get_integer(versions[-1], "version") + 1
-        columns = merge_columns(columns, COMPLETE_COLUMNS)
-        return self.spending_file.record_signed_columns(grant.study_id, columns, _COLUMNS_TIMEOUT_SECONDS)
 
     def _fetch_mandates(self, **limits: Any) -> tuple[ConsentState, InvalidDataError | None]:
         """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""
@@ -268,7 +217,9 @@ class LinkedPatient(Revoker):
             self.sync_time = time.monotonic()
             stored_terms = self.store.load_state(skips_errors=True).round_ms_by_terms
             known_terms = {terms.compute_hash(): terms for terms in stored_terms}
-            response = list_device_mandates(self.client, self.id, self.device_key, known_terms, **limits)
+            response = self.client.call_current_cluster(
+                lambda: list_device_mandates(self.client, self.id, self.device_key, known_terms, **limits)
+            )
             listed, unverified = response.get("mandates", []), ConsentState()
             for item in listed:
                 with suppress(InvalidDataError):
@@ -304,7 +255,7 @@ class LinkedPatient(Revoker):
         signed = SignedPayload.parse_json(listed["grant"])
         if signed.signer_key not in signers:
             raise InvalidDataError("listed grant has a signer_key that the patient has not authorized")
-        grant = signed.verify_write(self.client.cluster_id, self.id, signers[signed.signer_key])
+        grant = signed.verify_write(self.client.list_cluster_ids(), self.id, signers[signed.signer_key])
         if not isinstance(grant, Grant) or self.device_key.public_key not in grant.device_keys:
             raise InvalidDataError("listed mandate is not a grant for this device")
         terms = (

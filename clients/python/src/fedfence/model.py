@@ -11,11 +11,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.files import FilePath, write_file
+from fedfence.tensor_kinds import find_tied_tensors, infer_list_kinds
 
 Tensors = dict[str, NDArray[Any]]
 
 # This metadata key says that the tensors are in the order of the researcher's model.
 ORDER_KEY = "fedfence.ordered"
+KINDS_KEY = "fedfence.kinds"
+GRAPH_KEY = "fedfence.graph"
+# This key maps each tied tensor to the one that it copies.
+TIES_KEY = "fedfence.ties"
 
 _OPTIMIZER_STATE_TENSOR = "fedfence.optimizer_state"
 _METADATA_KEY = "__metadata__"
@@ -76,24 +81,45 @@ def load_model(path: FilePath) -> Tensors:
     return {name: tensor.copy() for name, tensor in parse_model(Path(path).read_bytes()).tensors.items()}
 
 
-def save_model(path: FilePath, tensors: Mapping[str, ArrayLike] | Sequence[ArrayLike]) -> None:
-    """Write a study's initial model in the given order, with floating-point tensors as float32."""
-    if not isinstance(tensors, Mapping):
-        tensors = {f"parameter_{index:06}": values for index, values in enumerate(tensors)}
-    dtype_names = {dtype: name for name, dtype in _DTYPES.items()}
-    header: dict[str, Any] = {_METADATA_KEY: {ORDER_KEY: "true"}}
-    data = bytearray()
-    for name, values in tensors.items():
+def save_model(
+    path: FilePath,
+    tensors: Mapping[str, ArrayLike] | Sequence[ArrayLike],
+    *,
+    kinds: Mapping[str, str] | Mapping[int, str] | None = None,
+    metadata: Mapping[str, str] | None = None,
+) -> None:
+    """Write a study's initial model in the given order, with floating-point tensors as float32.
+
+    `kinds` maps names, or indexes of a list, to "weight", "statistic", "variance", "counter" or "constant".
+    Names that share one array in memory are tied weights, which stay equal in every version.
+    """
+    items = tensors.items() if isinstance(tensors, Mapping) else enumerate(tensors)
+    named = {_format_name(key): values for key, values in items}
+    arrays = {}
+    for name, values in named.items():
         array = convert_tensor(name, values)
         # Python literals have no dtype: [0, 0] are initial weights, not counters.
         is_float = array.dtype.kind == "f" or not hasattr(values, "dtype")
-        array = array.astype("<f4" if is_float else array.dtype.newbyteorder("<"))
+        arrays[name] = array.astype("<f4" if is_float else array.dtype.newbyteorder("<"))
+    if kinds is None:
+        kinds = {} if isinstance(tensors, Mapping) else infer_list_kinds(list(arrays.values()))
+    objects = {KINDS_KEY: {_format_name(key): kind for key, kind in kinds.items()}, TIES_KEY: find_tied_tensors(named)}
+    metadata = {**(metadata or {}), ORDER_KEY: "true"}
+    metadata |= {key: json.dumps(value) for key, value in objects.items() if value}
+    dtype_names = {dtype: name for name, dtype in _DTYPES.items()}
+    header: dict[str, Any] = {_METADATA_KEY: metadata}
+    data = bytearray()
+    for name, array in arrays.items():
         offsets = [len(data), len(data) + array.nbytes]
         header[name] = {"dtype": dtype_names[array.dtype], "shape": array.shape, "data_offsets": offsets}
         data += array.tobytes()
     encoded = json.dumps(header).encode()
     encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
     write_file(Path(path), len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded + data)
+
+
+def _format_name(key: str | int) -> str:
+    return key if isinstance(key, str) else f"parameter_{key:06}"
 
 
 def convert_tensor(name: str, values: Any) -> NDArray[Any]:

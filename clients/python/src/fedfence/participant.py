@@ -60,7 +60,7 @@ class Participant(_SessionRunner):
         read_columns: Callable[[str, tuple[str, ...]], Any] | None = None,
         config: Mapping[str, Scalar] | None = None,
         tensor_names: Sequence[str] | None = None,
-        is_eligible: Callable[[Terms], bool] | None = None,
+        is_eligible: Callable[[Terms], bool | None] | None = None,
         read_records: RecordReader | None = None,
     ) -> None:
         """In each round, `build_client` receives the results of `read_field` for exactly the round's data fields.
@@ -68,6 +68,7 @@ class Participant(_SessionRunner):
         `fit` receives `config`, with the keys "server_round", "parent_version" and "remaining_seconds" added.
         `read_columns` replaces `read_field`, and also receives the field's columns. `tensor_names` is the order of the
         arrays of `fit`. `is_eligible` reports, once per grant, whether the device has records that meet the terms.
+        Without any record, it returns None to be asked again.
         `read_records` answers rounds of statistics: it maps each of the given columns to its eligible records' values.
         The participant serves only the criteria of `study`, or of its first mandate if `study` is a name or an ID.
         """
@@ -99,15 +100,16 @@ class Participant(_SessionRunner):
         study: Study | str | int,
         client: FitClient,
         *,
-        fields: Collection[str],
+        fields: Collection[str] | Mapping[str, Collection[str]],
         config: Mapping[str, Scalar] | None = None,
         tensor_names: Sequence[str] | None = None,
-        is_eligible: Callable[[Terms], bool] | None = None,
+        is_eligible: Callable[[Terms], bool | None] | None = None,
         read_records: RecordReader | None = None,
     ) -> "Participant":
         """Train with a client that already holds its data. `fields` names every data field that it reads.
 
-        `fit` is called only in rounds that ask for all of `fields`.
+        `fit` is called only in rounds that ask for all of `fields`. After a study has removed a column, `fields`
+        must map each field to the columns that the client reads.
         """
         if isinstance(fields, str) or not fields:
             raise InvalidDataError(f"fields is {fields!r}, expected the names of the data fields that the client reads")
@@ -125,6 +127,7 @@ class Participant(_SessionRunner):
             read_records=read_records,
         )
         participant._contributor.required_fields = frozenset(fields)
+        participant._contributor.declared_columns = fields if isinstance(fields, Mapping) else None
         participant._contributor.skips_evaluation = not has_method(client, "evaluate")
         return participant
 

@@ -4,13 +4,36 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
 
-from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_consent_history, fetch_ledger_time
+from fedfence.audit import (
+    Audit,
+    call_as_patient,
+    fetch_audit,
+    fetch_consent_history,
+    fetch_ledger_time,
+    fetch_validity,
+    send_until_unexpired,
+)
 from fedfence.client import Client, Study
 from fedfence.codes import encode_recovery_code
-from fedfence.consent import ALL_STUDIES, Grant, Revocation, SignedPayload, encode_key_authorization
+from fedfence.consent import (
+    ALL_STUDIES,
+    STUDY_NAME_PATTERN,
+    Grant,
+    Header,
+    Revocation,
+    SignedPayload,
+    Validity,
+    check_device_key,
+    encode_device_link,
+    encode_device_removal,
+    encode_key_authorization,
+    encode_named_revocation,
+)
 from fedfence.consent_state import ConsentState
+from fedfence.cosigning import Cosigning, check_cosigning
 from fedfence.enrollment import enroll_identity
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.files import FilePath
@@ -18,12 +41,14 @@ from fedfence.identity import Identity, IdentityFile
 from fedfence.keys import PrivateKey
 from fedfence.receipt import Receipt, send_write
 from fedfence.revocations import RevocationRequest
-from fedfence.revoker import FINAL_REASONS, NotPendingError, Revoker
+from fedfence.revoker import DeferredRemovalError, Revoker, select_error
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile
 from fedfence.state_store import StateStore
 
 _DEFAULT_LIFETIME_MS = 365 * 24 * 3600 * 1000
+# The answers of a ledger below cluster version 4. A replica of an earlier release reports an unknown domain tag.
+_FORMAT_REASONS = ("cluster_version", "invalid_argument")
 
 
 class Patient(Revoker):
@@ -72,21 +97,29 @@ class Patient(Revoker):
         """Grant a mandate for exactly `study.terms`, to this device and to those of `device_keys`.
 
         By default it keeps the expiry of the patient's active mandate, and otherwise lasts 365 days.
+        It first sends the outbox, so that no earlier revocation can end the new mandate.
 
         If the study has a write that was not in the identity file when the call began, such as a revocation from
         another device, this raises a RejectionError with the reason "grant_conflict". Only if the patient still
         consents, repeat the call with the error's `current_position` as `override_position`.
         """
-        decision_state = self.store.load_state(skips_damage=True)
+        cluster_id, decision_state = self.client.cluster_id, self.store.load_state(skips_damage=True)
         expiry_ms = self._select_expiry(study, expiry, decision_state)
         terms_hash = study.terms.compute_hash() if study.terms else b""
         keys = tuple(dict.fromkeys([self.device_key.public_key, *device_keys]))
 
-        def sign_and_send(position: int) -> Receipt:
+        def sign_and_send(position: int, validity: Validity | None) -> Receipt:
             if self.store.load_state(skips_damage=True).list_revocations(study.id, study.name):
                 raise RejectionError("grant_conflict", "the patient revoked the study after this grant began")
-            grant = Grant(self._identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
-            signed = self._identity.sign_payload(grant.encode_bytes())
+            if not self.client.keeps_mandates_of(cluster_id):
+                raise RejectionError(
+                    "grant_conflict", "the ledger was restored after this grant began: read the study again"
+                )
+            if any(removal.device_key in keys for removal in self._list_deferred_removals()):
+                raise RejectionError("device_removed", "the patient has removed a device that the grant names")
+            header = self._identity.build_header(self.client).mark_nonce(validity)
+            grant = Grant(header, study.id, position, study.scope, expiry_ms, keys, terms_hash, validity)
+            signed = self._identity.sign_payload(grant.encode_bytes(), replace(grant, validity=None).encode_bytes())
 
             def add_grant(state: ConsentState) -> None:
                 state.add_unacknowledged(signed)
@@ -96,17 +129,18 @@ class Patient(Revoker):
 
             self.store.apply_update(add_grant)
             self.store.save_changes(self.client.timeout_seconds)
-            self._record_grant_columns(study)
             return self._send_grant(signed)
 
-        position = self._send_earlier_revocations(study, decision_state, override_position)
+        self._empty_outbox()
+        validity = fetch_validity(self.client, self._identity)
+        position = self._fetch_previous_position(study, decision_state, override_position)
         try:
-            return sign_and_send(position)
+            return send_until_unexpired(validity, partial(sign_and_send, position))
         except RejectionError as error:
             position = error.current_position
             earlier_grants = decision_state.list_unacknowledged_grants(study.id, position)
             if position and (position == override_position or self._recover_grant_receipt(earlier_grants, position)):
-                return sign_and_send(position)
+                return send_until_unexpired(validity, partial(sign_and_send, position))
             raise
 
     def revoke_consent(self, study: Study | str | int) -> Receipt:
@@ -115,16 +149,38 @@ class Patient(Revoker):
         No version published after the receipt includes the mandate. Earlier versions remain.
         After an UnavailableError, consent may still be in force: call resend_revocations.
         """
-        return self._revoke_study(study)[0]
+        return self._append_request(self._build_request(study))[0]
 
     def revoke_all_consent(self) -> Receipt:
         return self.revoke_consent(ALL_STUDIES)
 
+    def link_device(self, device_key: bytes) -> Receipt:
+        """Add the device to the audit's `devices`, from which the portal offers it. A grant needs no link."""
+        check_device_key(device_key)
+        if not (validity := fetch_validity(self.client, self._identity)):
+            raise RejectionError("cluster_version", "linking a device needs cluster version 4")
+        header = self._identity.build_header(self.client)
+        return send_until_unexpired(
+            validity, lambda current: self._send_payload(encode_device_link(header, current, device_key))
+        )
+
+    def remove_device(self, device_key: bytes) -> Receipt:
+        """End every mandate that names the device. No later grant can name its key. It is stored like a revocation.
+
+        Below cluster version 4 it revokes those mandates' studies, and raises a RejectionError with the reason
+        "cluster_version". The first grant or revocation at that version then makes the removal permanent.
+        """
+        check_device_key(device_key)
+        return self._append_request(RevocationRequest(self.client.cluster_id, device_key=device_key))[0]
+
     def create_recovery_code(self) -> str:
         """Return a new code for the portal or `fedfence patient recover`. Whoever has it can act as the patient."""
-        header = self._identity.build_header()
-        key = PrivateKey.generate_random("p256")
-        send_write(self.client, self._identity.sign_payload(encode_key_authorization(header, key.public_key)))
+        validity, key = fetch_validity(self.client, self._identity), PrivateKey.generate_random("p256")
+        header = self._identity.build_header(self.client).mark_nonce(validity)
+        encode_payload = partial(encode_key_authorization, header, key.public_key)
+        send_until_unexpired(
+            validity, lambda current: self._send_payload(encode_payload(current), encode_payload(None))
+        )
         return encode_recovery_code(self.id, header.key_generation, key)
 
     def get_audit(self, *, page_size: int = 0) -> Audit:
@@ -137,14 +193,15 @@ class Patient(Revoker):
             call_as_patient(self.client, self._identity, "ReceiptService/GetReceipt", {"position": position})["receipt"]
         )
 
-    def _record_grant_columns(self, study: Study) -> None:
-        """Store the columns of this grant and of the one that it supersedes, which no participant may ever adopt."""
-        # An unreadable file stops a participant, not a grant.
-        with suppress(InvalidDataError, OSError):
-            superseded = self.store.load_state(skips_damage=True).get_mandate(study.id)
-            for terms in superseded.terms if superseded else None, study.terms:
-                if terms:
-                    self.spending_file.record_signed_columns(study.id, terms.columns)
+    def fetch_cosigning(self, position: int) -> Cosigning | None:
+        """Verify the witness's cosignatures in the receipt of the write at `position`. Return None without a witness.
+
+        Show a revocation as unconfirmed until `is_cosigned` is true, which usually takes less than a second.
+        """
+        receipt_file, witness = self.fetch_receipt_file(position), self.client.get_witness()
+        if witness is None:
+            return None
+        return check_cosigning(receipt_file, witness, self.client.list_cluster_ids(), self.id, position)
 
     def _select_expiry(self, study: Study, expiry: datetime | timedelta | None, decision_state: ConsentState) -> int:
         if not isinstance(expiry, datetime | timedelta | None):
@@ -169,32 +226,40 @@ class Patient(Revoker):
         pending = decision_state.list_revocations(study.id, study.name)
         return expiry_ms if all(item.nonce in answered_nonces for item in pending) else min(expiry_ms, fallback_ms)
 
-    def _send_earlier_revocations(
+    def _empty_outbox(self) -> None:
+        """Return once the current cluster has answered every request. A final rejection is an answer."""
+        requests = self.store.load_state(skips_damage=True).list_unsent_requests() + self._list_deferred_removals()
+        while requests:
+            _, errors = self._send_requests(requests)
+            if (requests := self.store.load_state(skips_damage=True).list_unsent_requests()) and errors:
+                raise select_error(errors)
+
+    def _fetch_previous_position(
         self, study: Study, decision_state: ConsentState, override_position: int | None
     ) -> int:
-        """Send those that would end the new mandate, and return the position that the grant must name.
+        """Return the position that the grant must name: that of the last write which preceded the patient's decision.
 
         An earlier revocation can commit after a later one, from any device, and the ledger compares only the last
         position. So the audit must show no other in between.
         """
+        decision_state.study_ids[study.name] = study.id
+        decision_state.apply_answers()
         known_position = decision_state.get_position(study.id)
-        if not (requests := decision_state.list_revocations(study.id, study.name)):
+        requests = self.store.load_state(skips_damage=True).requests
+        answers = [request.answer for nonce, request in requests.items() if nonce in decision_state.requests]
+        own_positions = {answer.position for answer in answers if answer and answer.position > known_position}
+        if not own_positions and not self.client.previous_cluster_ids:
             return known_position
-        try:
-            # A replica of an earlier release lists no nonces.
-            positions = {receipt.position for request in requests for receipt in self._send_if_pending(request)}
-        finally:
-            self.store.save_or_warn()
-        nonces = {nonce for request in requests for nonce in request.list_nonces()}
         history = fetch_consent_history(self.client, self._identity).revocations
-        listed = [item for item in history if item.study_id in (study.id, ALL_STUDIES)]
-        positions |= {item.position for item in listed if item.nonce in nonces}
-        others = [item for item in listed if item.position > known_position and item.position not in positions]
-        other = max(others, key=lambda item: item.position, default=None)
-        if other and other.position != override_position and other.kind != "restore":
+        restore_position = max((item.position for item in history if item.kind == "restore"), default=0)
+        # The first grant after a restore names position 0.
+        known_position = known_position if known_position > restore_position else 0
+        later = [item for item in history if item.position > restore_position]
+        listed = {item.position for item in later if item.study_id in (study.id, ALL_STUDIES)}
+        if max([known_position, *listed - own_positions]) not in (known_position, override_position):
             # The ledger reports the conflict.
             return known_position
-        return max([known_position, *positions])
+        return max([known_position, *listed & own_positions])
 
     def _send_grant(self, signed: SignedPayload) -> Receipt:
         try:
@@ -218,65 +283,57 @@ class Patient(Revoker):
                     return True
         return False
 
-    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
-        self.store.apply_request(request)
-        if not request.needs_lookup():
-            self._sign_request(request)
-        return request
+    def _send_payload(self, payload: bytes, earlier_payload: bytes = b"") -> Receipt:
+        return send_write(self.client, self._identity.sign_payload(payload, earlier_payload))
 
-    def _sign_request(self, request: RevocationRequest) -> SignedPayload:
-        """Also add the write to the state in memory, because earlier releases read only that from a shared file."""
-        header = replace(self._identity.build_header(), nonce=request.nonce)
-        signed = self._identity.sign_payload(Revocation(header, request.study_id).encode_bytes())
+    def _complete_request(self, request: RevocationRequest) -> RevocationRequest:
+        return replace(request, key_generation=self._identity.state.key_generation)
 
-        def add_write(state: ConsentState) -> None:
-            if request.nonce in state.requests:
-                state.add_unacknowledged(signed)
-
-        self.store.apply_update(add_write)
-        return signed
-
-    def _send_new_request(self, request: RevocationRequest, decision_state: ConsentState) -> list[Receipt]:
-        """Return the receipt of `request`, or of a revocation that replaced it. `decision_state` precedes `request`."""
-        with suppress(NotPendingError):
-            return self._send_request(request)
-        if later := self.store.load_pending_request(request):
-            return self._send_new_request(self._look_up_study(later), decision_state)
-        end_position = self.store.load_state(skips_errors=True).get_position(request.study_id)
-        positions = range(decision_state.get_position(request.study_id) + 1, end_position + 1)
-        if positions and (receipt := self._fetch_covering_receipt(request, positions)):
-            return [receipt]
-        # No receipt was recorded, so the request was rejected or its file was lost.
-        return self._send_request(request, requires_pending=False)
-
-    def _fetch_covering_receipt(self, request: RevocationRequest, positions: range) -> Receipt | None:
-        """Return the receipt of `request`, or else of the last revocation that covers it, within `positions`."""
-        history = fetch_consent_history(self.client, self._identity)
-        study_ids = request.study_id, ALL_STUDIES
-        covering = [item for item in history.revocations if item.study_id in study_ids and item.position in positions]
-        if not covering:
-            return None
-        listed = max(covering, key=lambda item: (item.nonce == request.nonce, item.position))
-        ended_count = sum(mandate.end_position == listed.position for mandate in history.mandates)
-        return Receipt(listed.position, listed.time_ms, None, ended_count)
-
-    def _send_request(self, request: RevocationRequest, *, requires_pending: bool = True) -> list[Receipt]:
-        def check_pending() -> None:
-            pending = self.store.load_pending_request(request)
-            if not pending or pending.nonce != request.nonce:
-                raise NotPendingError
+    def _commit_request(self, request: RevocationRequest) -> list[Receipt]:
+        receipt = self._send_encodings(request)
 
         def record_receipt(state: ConsentState) -> None:
-            state.record_revocation(request.study_id, receipt.position)
-            state.remove_revocation(request)
+            for study_id in receipt.ended_study_ids:
+                state.record_revocation(study_id, receipt.position)
 
-        try:
-            receipt = send_write(self.client, self._sign_request(request), check_pending if requires_pending else None)
-        except RejectionError as error:
-            if error.reason in FINAL_REASONS:
-                # Training stays stopped for these.
-                mandates = self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
-                self._record_answer(replace(request, mandates=mandates))
-            raise
+        self._record_success(request, receipt.position)
         self.store.apply_update(record_receipt)
         return [receipt]
+
+    def _send_encodings(self, request: RevocationRequest) -> Receipt:
+        """Use format 1 without a study name, or below cluster version 4. The ledger takes both for one write."""
+        key_generation = request.key_generation or self._identity.state.key_generation
+        header = Header(self.client.list_cluster_ids()[0], self.id, key_generation, request.nonce)
+        if request.device_key:
+            return self._send_removal(header, request.device_key)
+        if request.is_for_all_studies() or STUDY_NAME_PATTERN.fullmatch(request.study_name):
+            try:
+                return self._send_payload(encode_named_revocation(header, request.study_name))
+            except RejectionError as error:
+                if error.reason not in _FORMAT_REASONS:
+                    raise
+        revocation = Revocation(replace(header, cluster_id=request.cluster_id), self._look_up_study(request).study_id)
+        return self._send_payload(revocation.encode_bytes())
+
+    def _send_removal(self, header: Header, device_key: bytes) -> Receipt:
+        """If the ledger has no such write yet, revoke each study whose active mandate names the device."""
+        try:
+            return self._send_payload(encode_device_removal(header, device_key))
+        except RejectionError as error:
+            if error.reason not in _FORMAT_REASONS:
+                raise
+        revocations = [
+            self._complete_request(RevocationRequest(self.client.cluster_id, mandate.study_id, mandate.study_name))
+            for mandate in fetch_consent_history(self.client, self._identity).mandates
+            if mandate.state == "active" and device_key in mandate.device_keys
+        ]
+        for request in revocations:
+            self.store.apply_request(request)
+        self.store.save_before_sending()
+        if errors := self._send_requests(revocations)[1]:
+            raise select_error(errors)
+        raise DeferredRemovalError(
+            "cluster_version",
+            f"no active mandate names the device ({len(revocations)} ended now), "
+            "and the next grant or revocation at cluster version 4 makes its removal permanent",
+        )

@@ -1,4 +1,4 @@
-"""The vectors with which a device answers a round of statistics or evaluation."""
+"""The vectors with which a device answers a round of statistics or evaluation, and the parser of all queries."""
 
 import json
 import math
@@ -10,14 +10,28 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedfence.cells import find_value, is_missing, parse_number, unwrap_cell
+from fedfence.cells import find_value, is_missing, is_unknown, parse_number
+from fedfence.declarations import Declaration, build_number_error
 from fedfence.errors import InvalidDataError, UnsupportedQueryError
+from fedfence.inference import (
+    BINARY_CLASS_COUNT,
+    FollowUp,
+    Grouping,
+    Ranking,
+    Regression,
+    ScoreQuery,
+    Subgroups,
+    Survival,
+    Term,
+    read_cells,
+    read_predictions,
+    scale_values,
+)
 
 # Indexes in the values of one column.
 MISSING_INDEX, FIRST_MOMENT_INDEX, SECOND_MOMENT_INDEX, _FIRST_BIN_INDEX = range(4)
 _OTHER_CATEGORY_INDEX, _FIRST_CATEGORY_INDEX = 1, 2
 _BIN_EDGE_TOLERANCE = 1e-9
-_BINARY_CLASS_COUNT = 2
 
 # A column with a wider range also has its sum and its sum of squares as integers, which are split into limbs.
 _MAX_NORMALIZED_WIDTH = 2000
@@ -68,6 +82,8 @@ class Column(Variable):
             elif (value := parse_number(cell)) is None:
                 if parse_number(cell, ",") is not None:
                     raise InvalidDataError(f"column {self.name!r} has a number with a decimal comma, expected a point")
+                if not is_unknown(cell):
+                    raise InvalidDataError(f"column {self.name!r}: {build_number_error(cell)}")
                 sums[MISSING_INDEX] += 1
             else:
                 normalized = self.normalize_value(value, max_records)
@@ -114,6 +130,9 @@ class Statistics:
     def is_valid(self) -> bool:
         return bool(self.columns) and all(column.is_valid() for column in self.columns)
 
+    def list_column_names(self) -> list[str]:
+        return [column.name for column in self.columns]
+
     def has_exact_moments(self, column: Column) -> bool:
         is_wide = not column.categories and column.max - column.min > _MAX_NORMALIZED_WIDTH
         return self.version > 1 and not self.max_records and is_wide
@@ -124,18 +143,18 @@ class Statistics:
     def count_values(self) -> int:
         return 1 + sum(map(self.count_column_values, self.columns))
 
-    def compute_values(self, cells_by_column: Mapping[str, Iterable[Any]]) -> NDArray[np.float64]:
-        cells = {column.name: list(map(unwrap_cell, cells_by_column[column.name])) for column in self.columns}
-        record_count, *other_counts = {len(column_cells) for column_cells in cells.values()}
-        if other_counts:
-            raise InvalidDataError("read_records returned columns of different lengths")
+    def compute_values(
+        self, cells_by_column: Mapping[str, Iterable[Any]], declarations: Mapping[str, Declaration] | None = None
+    ) -> NDArray[np.float64]:
+        cells = read_cells(cells_by_column, self.list_column_names(), declarations)
+        record_count = len(cells[self.columns[0].name])
         values, max_squared_norm = [float(record_count)], 1
         for column in self.columns:
             values += column.sum_cells(cells[column.name], self.max_records)
             if self.has_exact_moments(column):
                 values += column.encode_exact_moments(cells[column.name])
             max_squared_norm += 1 if column.categories else 2 + min(column.bins, 1)
-        return _scale_values(values, record_count, self.max_records, max_squared_norm)
+        return scale_values(values, record_count, self.max_records, max_squared_norm)
 
 
 @dataclass(frozen=True)
@@ -150,7 +169,7 @@ class Evaluation:
         return self.version > 1 and bool(self.classes)
 
     def _is_binary(self) -> bool:
-        return self._has_histogram() and len(self.classes) == _BINARY_CLASS_COUNT
+        return self._has_histogram() and len(self.classes) == BINARY_CLASS_COUNT
 
     def is_valid(self) -> bool:
         if self._has_histogram() != bool(self.edges) or list(self.edges) != sorted(self.edges):
@@ -158,6 +177,9 @@ class Evaluation:
         if self.edges and not (len(self.classes) > 1 and self.edges[0] > 0 and self.edges[-1] < 1):
             return False
         return bool(self.metrics) and all(metric.is_valid() for metric in self.metrics)
+
+    def list_column_names(self) -> list[str]:
+        return []
 
     def _count_scalars(self) -> int:
         return 1 + (1 if self.version == 1 else 2) * len(self.metrics) + self._is_binary()
@@ -179,28 +201,13 @@ class Evaluation:
         if self.version > 1:
             values += clamped_shares
         if self._has_histogram():
-            values += self._summarize_predictions(*self._read_predictions(record_count, means))
+            values += self._summarize_predictions(*read_predictions(record_count, len(self.classes), means))
             max_squared_norm = 2 * self._count_scalars() + (0 if self._is_binary() else 2)
         else:
             indexes = range(len(self.classes))
             values += [float(means.get(f"confusion_{row}_{column}", 0)) for row in indexes for column in indexes]
             max_squared_norm = self._count_scalars() + min(len(self.classes), 1)
-        return record_count * _scale_values(values, record_count, self.max_records, max_squared_norm)
-
-    def _read_predictions(self, record_count: int, metrics: Mapping[str, Any]) -> tuple[NDArray[Any], NDArray[Any]]:
-        labels, probabilities = (np.asarray(metrics.get(key, ()), np.float64) for key in ("labels", "probabilities"))
-        if labels.shape[1:] == (1,):
-            labels = labels.ravel()
-        if probabilities.ndim == 1 or probabilities.shape[1:] == (1,):
-            probabilities = np.column_stack([1 - probabilities, probabilities])
-        has_shapes = labels.shape == (record_count,) and probabilities.shape == (record_count, len(self.classes))
-        has_classes = np.isin(labels, range(len(self.classes))).all()
-        if not (has_shapes and has_classes and probabilities.min() >= 0 and probabilities.max() <= 1):
-            raise InvalidDataError(
-                f"evaluate must return, for each record, a class index below {len(self.classes)} in the metric "
-                "'labels', and as many values from 0 to 1 in the metric 'probabilities'"
-            )
-        return labels.astype(int), probabilities
+        return record_count * scale_values(values, record_count, self.max_records, max_squared_norm)
 
     def _summarize_predictions(self, labels: NDArray[Any], probabilities: NDArray[Any]) -> list[float]:
         """Return the values that follow those of the metrics, as means over the records."""
@@ -216,21 +223,40 @@ class Evaluation:
         return [*(gain * matrix), *histogram]
 
 
-def _scale_values(sums: list[float], record_count: int, max_records: int, max_squared_norm: int) -> NDArray[np.float64]:
-    return np.array(sums) / (max(record_count, max_records) * math.sqrt(max_squared_norm) if max_records else 1)
+RecordQuery = Statistics | Regression | Survival
+Query = RecordQuery | Evaluation | Ranking | Subgroups
 
 
-def parse_query(kind: str, definition: bytes | str, value_count: int) -> Statistics | Evaluation:
+def _parse_evaluation(fields: dict[str, Any], version: int) -> Evaluation:
+    return Evaluation([Metric(**metric) for metric in fields.pop("metrics")], version, **fields)
+
+
+def _build_query(kind: str, fields: dict[str, Any]) -> Query:
+    for key, build_value in {"outcome": Term, "follow_up": FollowUp, "by": Grouping}.items():
+        if key in fields:
+            fields[key] = build_value(**fields[key])
+    if kind in {"statistics/1", "statistics/2"}:
+        return Statistics([Column(**column) for column in fields.pop("columns")], int(kind[-1]), **fields)
+    if kind in {"evaluation/1", "evaluation/2"}:
+        return _parse_evaluation(fields, int(kind[-1]))
+    if kind == "evaluation/3":
+        return Ranking(**fields)
+    if kind == "evaluation/4":
+        queries: list[ScoreQuery] = [Ranking(**ranking) for ranking in fields.pop("rankings", ())]
+        if "evaluation" in fields:
+            queries += [_parse_evaluation(fields.pop("evaluation"), 2)] * fields["by"].count_groups()
+        return Subgroups(group_queries=queries, **fields)
+    if kind == "coefficients/1":
+        return Regression(predictors=[Term(**term) for term in fields.pop("predictors")], **fields)
+    if kind == "survival/1":
+        return Survival(**fields)
+    raise UnsupportedQueryError(f"query has the kind {kind!r}, which this release does not know")
+
+
+def parse_query(kind: str, definition: bytes | str, value_count: int) -> Query:
     """Refuse an unknown kind or key, so that the device never answers a query that it understands only in part."""
-    query: Statistics | Evaluation
     try:
-        fields = json.loads(definition)
-        if kind in {"statistics/1", "statistics/2"}:
-            query = Statistics([Column(**column) for column in fields.pop("columns")], int(kind[-1]), **fields)
-        elif kind in {"evaluation/1", "evaluation/2"}:
-            query = Evaluation([Metric(**metric) for metric in fields.pop("metrics")], int(kind[-1]), **fields)
-        else:
-            raise UnsupportedQueryError(f"query has the kind {kind!r}, expected statistics or evaluation, 1 or 2")
+        query = _build_query(kind, json.loads(definition))
         if not (query.is_valid() and query.max_records >= 0):
             raise UnsupportedQueryError("query definition has no column or metric, or an invalid value")
         if query.count_values() != value_count:

@@ -1,7 +1,6 @@
 """The commit of a signed write."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedfence.client import Client
 from fedfence.consent import SignedPayload
@@ -18,13 +17,15 @@ class Receipt:
     """Set for a grant."""
     ended_count: int
     """Number of mandates that the write revoked or superseded."""
+    ended_study_ids: tuple[int, ...] = field(default=(), compare=False)
 
 
-def send_write(client: Client, signed: SignedPayload, check_write: Callable[[], None] | None = None) -> Receipt:
-    receipt = client.call_ledger("PatientService/Write", {"write": signed.format_json()}, check_write)["receipt"]
+def send_write(client: Client, signed: SignedPayload) -> Receipt:
+    receipt = client.call_ledger("PatientService/Write", {"write": signed.format_json()})["receipt"]
     return Receipt(
         position=int(receipt["position"]),
         time_ms=get_integer(receipt, "timeMs"),
         mandate_index=get_integer(receipt["granted"], "index") if "granted" in receipt else None,
         ended_count=len(receipt.get("ended", [])),
+        ended_study_ids=tuple(mandate["studyId"] for mandate in receipt.get("ended", [])),
     )

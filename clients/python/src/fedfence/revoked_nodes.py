@@ -1,6 +1,7 @@
 """The nodes whose certificates a client must refuse."""
 
 import base64
+import re
 import ssl
 import threading
 from contextlib import suppress
@@ -12,6 +13,16 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
 
+def verify_authority_signature(ca_certificate: str, message: bytes, signature: bytes) -> None:
+    """Raise InvalidSignature unless one of the PEM certificates in `ca_certificate` signed `message`."""
+    for encoded in re.findall("-----BEGIN[^-]*-----[^-]*-----END[^-]*-----", ca_certificate):
+        key = cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(encoded.encode()).public_key())
+        with suppress(InvalidSignature):
+            key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
+            return
+    raise InvalidSignature
+
+
 class RevokedNodes:
     """A set that only grows, so that no server can make a client trust a node again. It is safe for concurrent use."""
 
@@ -20,7 +31,7 @@ class RevokedNodes:
         # The verified entries of server lists.
         self.entries: list[str] = []
         self._cluster_id = cluster_id
-        self._ca_certificate = ca_certificate.encode()
+        self._ca_certificate = ca_certificate
         self._lock = threading.Lock()
 
     def learn_revocations(self, server_list: str) -> bool:
@@ -46,5 +57,4 @@ class RevokedNodes:
 
     def _verify_signature(self, name: str, signature: bytes) -> None:
         message = f"fedfence/node-revocation/1 {self._cluster_id.hex()} {name}".encode()
-        key = cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(self._ca_certificate).public_key())
-        key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
+        verify_authority_signature(self._ca_certificate, message, signature)

@@ -1,24 +1,33 @@
 """What a Patient and a LinkedPatient share: their stored mandates, and the course of a revocation."""
 
+import logging
 from abc import ABC, abstractmethod
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from fedfence.client import Client, Study
 from fedfence.consent import ALL_STUDIES, Mandate
-from fedfence.consent_state import ConsentState
 from fedfence.errors import FedfenceError, InvalidDataError, RejectionError, UnavailableError, check_range
 from fedfence.receipt import Receipt
-from fedfence.revocations import RevocationRequest
+from fedfence.revocations import Answer, RevocationRequest
 from fedfence.schedule_file import ScheduleFile
 from fedfence.state_store import StateStore
+from fedfence.transport import start_thread
 
 # The ledger's final answers to a revocation. Any other reason is that of a server or proxy, and may end.
-FINAL_REASONS = ("invalid_argument", "bad_signature", "stale_key_generation", "not_found")
+_FINAL_REASONS = ("invalid_argument", "bad_signature", "stale_key_generation", "not_found", "cluster_version")
+
+_logger = logging.getLogger("fedfence")
 
 
-class NotPendingError(Exception):
-    """Another call has replaced or finished the revocation. A further attempt could end a later grant."""
+class DeferredRemovalError(RejectionError):
+    """The ledger is below cluster version 4, and the device's mandates have ended without a removal."""
+
+
+def select_error(errors: list[FedfenceError]) -> FedfenceError:
+    """Prefer an UnavailableError, after which the caller must send again."""
+    return max(errors, key=lambda error: isinstance(error, UnavailableError))
 
 
 class Revoker(ABC):
@@ -38,52 +47,71 @@ class Revoker(ABC):
         return self.store.list_mandates()
 
     def has_pending_revocations(self) -> bool:
-        return bool(self.store.load_state().list_revocations())
+        return bool(self.store.load_state().list_unsent_requests())
 
     def needs_resend(self) -> bool:
         """Return whether a revocation is pending, and its own call has ended or is in another process."""
-        return any(request.nonce not in self._active_nonces for request in self.store.load_state().list_revocations())
+        return any(
+            request.nonce not in self._active_nonces for request in self.store.load_state().list_unsent_requests()
+        )
 
     def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
-        """Send the pending revocations, of one study or of all. Every session does this too.
+        """Send the pending revocations of one study, or the whole outbox. Every session does the latter too.
 
+        After a restore, that includes those which the previous cluster acknowledged.
         The exception for a rejected one is raised once, after the others are sent.
         """
-        state, receipts, errors = self.store.load_state(skips_errors=True), [], []
-        try:
-            for request in state.list_revocations(study_id):
-                try:
-                    receipts += self._send_if_pending(request)
-                except UnavailableError:
-                    raise
-                except FedfenceError as error:
-                    errors.append(error)
-        finally:
-            self.store.save_or_warn()
+        state = self.store.load_state(skips_errors=True)
+        receipts, errors = self._send_requests(
+            state.list_unsent_requests() + self._list_deferred_removals()
+            if study_id is None
+            else state.list_revocations(study_id)
+        )
         if errors:
-            raise errors[0]
+            raise select_error(errors)
         # An unreadable file may hold another.
         self.store.load_state()
         return receipts
 
     @abstractmethod
-    def _apply_request(self, request: RevocationRequest) -> RevocationRequest:
-        """Complete a new request, and make it pending in memory."""
+    def _complete_request(self, request: RevocationRequest) -> RevocationRequest:
+        """Return a new request with what this kind of sender must store with it."""
 
     @abstractmethod
+    def _commit_request(self, request: RevocationRequest) -> list[Receipt]:
+        """Send a request of the current cluster, and record its success in memory."""
+
+    def _list_deferred_removals(self) -> list[RevocationRequest]:
+        return [
+            request for request in self.store.load_state(skips_errors=True).requests.values() if request.is_deferred
+        ]
+
+    def _send_requests(self, requests: list[RevocationRequest]) -> tuple[list[Receipt], list[FedfenceError]]:
+        """Send them concurrently, so that none waits for another, and save the answers."""
+        receipts, errors = [], []
+        for future in [start_thread(partial(self._send_request, request)) for request in requests]:
+            try:
+                with suppress(DeferredRemovalError):
+                    receipts += future.result()
+            except FedfenceError as error:
+                errors.append(error)
+        self.store.save_or_warn()
+        return receipts, errors
+
     def _send_request(self, request: RevocationRequest) -> list[Receipt]:
-        """Record the ledger's answers in memory. `request` needs no lookup."""
-
-    def _send_if_pending(self, request: RevocationRequest) -> list[Receipt]:
-        pending = self.store.load_state(skips_errors=True).list_revocations()
-        is_pending = any(other.nonce == request.nonce for other in pending)
+        request = replace(request, is_deferred=False)
         try:
-            return self._send_request(self._look_up_study(request)) if is_pending else []
-        except NotPendingError:
-            return []
+            return self.client.call_current_cluster(
+                lambda: self._commit_request(request.bind_cluster(self.client.cluster_id))
+            )
+        except RejectionError as error:
+            if self._is_rejection_final(request, error):
+                is_deferred = isinstance(error, DeferredRemovalError)
+                self._record_rejection(replace(request.bind_cluster(self.client.cluster_id), is_deferred=is_deferred))
+            raise
 
-    def _send_new_request(self, request: RevocationRequest, _decision_state: ConsentState) -> list[Receipt]:
-        return self._send_request(request)
+    def _is_rejection_final(self, _request: RevocationRequest, error: RejectionError) -> bool:
+        return error.reason in _FINAL_REASONS
 
     def _build_request(self, study: Study | str | int) -> RevocationRequest:
         state = self.store.load_state(skips_errors=True)
@@ -96,21 +124,22 @@ class Revoker(ABC):
         else:
             check_range("study_id", study, ALL_STUDIES, 2**32 - 1)
             study_id, name = study, state.find_study_name(study)
-        request = RevocationRequest(self.client.cluster_id, study_id, name)
-        covered = filter(request.covers_request, state.list_revocations())
-        nonces = [nonce for earlier in covered for nonce in earlier.list_nonces()]
-        if study_id == ALL_STUDIES and not name:
-            nonces += self.store.list_damaged_nonces()
-        return replace(request, replaced_nonces=tuple(nonces))
+        return RevocationRequest(self.client.cluster_id, study_id, name)
 
-    def _revoke_study(self, study: Study | str | int) -> list[Receipt]:
-        decision_state = self.store.load_state(skips_errors=True)
-        request = self._build_request(study)
+    def _append_request(self, request: RevocationRequest) -> list[Receipt]:
+        """Also send the rest of the outbox, so that no earlier request remains to end a later mandate."""
         self._active_nonces.add(request.nonce)
         try:
-            request = self._apply_request(request)
+            self.store.apply_request(request := self._complete_request(request))
             self.store.save_before_sending()
-            return self._send_new_request(self._look_up_study(request), decision_state)
+            receipts = self._send_request(request)
+            if (
+                others := self.store.load_state(skips_errors=True).list_unsent_requests()
+                + self._list_deferred_removals()
+            ):
+                for error in self._send_requests(others)[1]:
+                    _logger.warning("an earlier revocation has no receipt: %s", error)
+            return receipts
         finally:
             self._active_nonces.remove(request.nonce)
             self.store.save_or_warn()
@@ -118,15 +147,24 @@ class Revoker(ABC):
     def _look_up_study(self, request: RevocationRequest) -> RevocationRequest:
         if not request.needs_lookup():
             return request
-        try:
-            return replace(request, study_id=self.client.get_study(request.study_name).id)
-        except RejectionError as error:
-            if error.reason in FINAL_REASONS:
-                self._record_answer(request)
-            raise
+        return replace(request, study_id=self.client.get_study(request.study_name).id)
 
-    def _record_answer(self, request: RevocationRequest) -> None:
-        """End `request` in storage without a lock. Sending it again would end any mandate that was granted since."""
-        answer = RevocationRequest(request.cluster_id, request.study_id, request.study_name, is_answer=True)
-        self.store.apply_request(replace(answer, replaced_nonces=request.list_nonces(), mandates=request.mandates))
-        self.store.apply_update(lambda state: state.remove_revocation(request))
+    def _add_stored_mandates(self, request: RevocationRequest) -> RevocationRequest:
+        if request.needs_lookup() or request.device_key:
+            return request
+        return replace(
+            request, mandates=self.store.load_state(skips_errors=True).list_revoked_mandates(request.study_id)
+        )
+
+    def _record_rejection(self, request: RevocationRequest) -> None:
+        """Training stays stopped for the mandates that the request stopped."""
+        self._record_answer(request if request.answer else self._add_stored_mandates(request), 0)
+
+    def _record_success(self, request: RevocationRequest, position: int) -> None:
+        if request.is_for_all_studies() and not request.answer:
+            self.store.remove_damaged_requests()
+        self._record_answer(request, position)
+
+    def _record_answer(self, request: RevocationRequest, position: int) -> None:
+        cluster_id = self.client.cluster_id
+        self.store.apply_request(replace(request.bind_cluster(cluster_id), answer=Answer(cluster_id, position)))

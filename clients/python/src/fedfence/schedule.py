@@ -87,7 +87,7 @@ class StudySchedule:
         self._postpone_to_next_round(now)
 
     def postpone_check_in(self, check_in_time: float) -> None:
-        """Keep the proof, from which the server learns that the appointment was missed."""
+        """Keep the proof, from which the server learns the latest round that selected the device."""
         self.appointment, self.check_in_time = replace(self.appointment, window_ms=0, aggregator=""), check_in_time
 
     def _postpone_to_next_round(self, now: float) -> None:

@@ -42,7 +42,8 @@ def _encode_list(servers: list[Server], revoked: RevokedNodes) -> str:
     def list_entries(role: str) -> list[str]:
         return sorted(f"{role} {server.name} {server.address}" for server in servers if server.role == role)
 
-    return ",".join(list_entries("ledger") + revoked.entries + list_entries("aggregator"))
+    entries = list_entries("ledger") + list_entries("statement") + revoked.entries + list_entries("aggregator")
+    return ",".join(entries + list_entries("site"))
 
 
 def _compute_tag(encoded: str) -> str:
@@ -66,6 +67,8 @@ class ServerDirectory:
         self._source = f"{_SOURCE_PREFIX}{cluster_id.hex()} {_compute_tag(_encode_list(servers, revoked))},"
         # It was stored with another cluster file, and adds fallbacks until the client learns a list.
         self._superseded_list = ""
+        # Fallbacks until the client learns a list: it may reach a successor only through its cluster file's proxies.
+        self.predecessor_servers: list[Server] = []
         # One attribute, so that threads see a list together with its tag.
         self._current = servers, _compute_tag(_encode_list(servers, revoked))
         self._is_outage_new = self._has_response = False
@@ -78,6 +81,13 @@ class ServerDirectory:
 
     def get_tag(self) -> str:
         return self._current[1]
+
+    def find_sequence(self, encoded: str) -> int:
+        """Return the number of the statement that a response with the header `encoded` announces, or 0."""
+        entries = _parse_servers(encoded) if encoded else self._current[0]
+        return next(
+            (int(entry.address) for entry in entries if entry.role == "statement" and entry.address.isdecimal()), 0
+        )
 
     def encode_servers(self) -> str:
         return self._superseded_list or self._source + _encode_list(self._current[0], self.revoked)
@@ -93,16 +103,21 @@ class ServerDirectory:
                 self._current, self._superseded_list = (servers, _compute_tag(_encode_list(servers, self.revoked))), ""
             self._is_outage_new = delays_discovery
 
-    def order_servers(self, role: str) -> list[Server]:
-        """Return the servers of `role` in the order of a call's attempts, which is random among those of one kind."""
+    def map_sites(self) -> dict[str, str]:
+        """Return the site of each server that has one, by the server's name."""
+        return {entry.name: entry.address for entry in self._current[0] if entry.role == "site"}
+
+    def order_servers(self, role: str, near_site: str = "") -> list[Server]:
+        """Return the servers of `role` in the order of a call's attempts: by kind, then `near_site`, then at random."""
 
         def shuffle_servers(servers: list[Server]) -> list[Server]:
             return [server for server in random.sample(servers, len(servers)) if server.role == role]
 
-        listed = shuffle_servers(self._current[0])
+        sites = self.map_sites()
+        listed = sorted(shuffle_servers(self._current[0]), key=lambda server: sites.get(server.name) != near_site)
         gateways = [server for server in listed if server.is_gateway]
         others = [server for server in listed if server not in gateways]
-        unlisted = self._cluster_file_servers + _parse_servers(self._superseded_list)
+        unlisted = self._cluster_file_servers + _parse_servers(self._superseded_list) + self.predecessor_servers
         fallbacks = [server for server in shuffle_servers(unlisted) if server not in listed]
         preferred_count = 3 if len(gateways) > MAX_REPLACEABLE_GATEWAY_COUNT else 2
         ordered = gateways[:preferred_count] + others + gateways[preferred_count:] + fallbacks
@@ -118,7 +133,7 @@ class ServerDirectory:
         servers, has_new_revocation = _parse_servers(encoded), self.revoked.learn_revocations(encoded)
         # A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
         if any(server.address == sender.address for server in servers):
-            self._current = servers, _compute_tag(encoded)
+            self._current, self.predecessor_servers = (servers, _compute_tag(encoded)), []
         elif not has_new_revocation:
             return
         self._superseded_list = ""

@@ -22,10 +22,14 @@ from fedfence.contributor import (
     build_timeout_error,
     report_unreadable_mandates,
 )
+from fedfence.device_status import StatusReporter
 from fedfence.errors import (
+    AppTooOldError,
     BudgetExhaustedError,
     FedfenceError,
+    MissingColumnError,
     NoMandateError,
+    NotReadyError,
     RefusalError,
     RejectionError,
     TrainingCodeError,
@@ -104,12 +108,17 @@ class SessionLoop:
         self._revocation: Future[Any] | None = None
         self._revocation_time = -math.inf
         self._background_read: Future[None] | None = None
-        # The last mandate_read_time that a read of this session has set.
-        self._periodic_read_time = -math.inf
+        # The mandate_read_time at which _background_read started.
+        self._started_read_time = -math.inf
+        # By mandate position: when to read the records again after a NotReadyError.
+        self._readiness_times: dict[int, float] = {}
+        for contributor in filter(None, served.contributors.values()):
+            contributor.is_ready = False
 
         # The monotonic clock stops while a device sleeps, so the saved times are better than those in memory.
         saved, self._key = self._patient.schedule_file.read_entries(), f"schedule/{served.study_id}"
         schedule = decode_schedule(saved.get(self._key, {}))
+        self._statuses = StatusReporter(self._patient, f"statuses/{served.study_id}", saved)
         self._saved_schedule = deepcopy(schedule)
         self._schedule = served.schedule = schedule or served.schedule or self._create_schedule()
         if isinstance(self._patient, LinkedPatient) and not self._patient.mandates_file.has_state():
@@ -127,7 +136,7 @@ class SessionLoop:
         if self._patient.has_pending_revocations():
             return time.monotonic()
         check_in_times = [study.check_in_time for study in self._schedule.studies.values()]
-        return min([self._schedule.mandate_read_time, *check_in_times])
+        return min([self._schedule.mandate_read_time, *check_in_times, *self._readiness_times.values()])
 
     def run_rounds(self) -> None:
         self._request_mandates()
@@ -167,9 +176,9 @@ class SessionLoop:
             with suppress(_StopError):
                 while self._outcome is None and self._run_step(end_time, ends_when_idle):
                     self._check_stop()
-            if self._background_read:
-                # It ends at `end_time` or after the stop event, and stays due for the next session.
-                wait([self._background_read])
+            # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.
+            if self._background_read and not self._background_read.exception():
+                self._read_due_mandates(end_time)
         except NoMandateError:
             # The program may exit after this error, whose cause may be a revocation that is not yet sent.
             self._wait_for_revocation(end_time)
@@ -182,6 +191,9 @@ class SessionLoop:
                 self._session.end_turn(turn.mandate.grant.study_id, turn.selection, has_upload=False)
                 future.add_done_callback(_discard_contribution)
             self._session.device.close_connection()
+            if not self._stop_event.is_set():
+                self._statuses.start_due_report(end_time)
+                self._statuses.wait_for_report()
             self._save_schedule()
 
     def _wait_for_revocation(self, end_time: float) -> None:
@@ -214,7 +226,15 @@ class SessionLoop:
             self._handle_errors(turn.mandate, partial(self._finish_turn, turn, future.result))
             return True
         self._read_due_mandates(end_time)
-        self._adopt_mandates()
+        try:
+            self._adopt_mandates()
+        except NoMandateError:
+            if not self._background_read:
+                raise
+            # The read may bring a new mandate, or explain why there is none.
+            wait([self._background_read])
+            return True
+        self._statuses.start_due_report(end_time)
         check_in_time, now = session.get_next_time(), time.monotonic()
         if now >= end_time:
             return False
@@ -256,29 +276,18 @@ class SessionLoop:
             self._revocation = start_thread(self._patient.resend_revocations)
 
     def _read_due_mandates(self, deadline: float) -> None:
-        """A group's periodic reads and retries run on another thread, so that they delay no check-in.
-
-        The stored mandates may be outdated at a session's first read, at a requested one, and at a long overdue one.
-        """
-        read_time, sync_mandates = self._schedule.mandate_read_time, partial(self._sync_mandates, deadline)
-        is_periodic = read_time == self._periodic_read_time
-        if self._background_read and not is_periodic:
-            # Its list may precede the grant for which a read was requested.
-            wait([self._background_read])
-            self._background_read = None
+        """Check-ins continue under the stored mandates meanwhile, because an aggregator refuses one that has ended."""
+        read_time = self._schedule.mandate_read_time
         if read := self._background_read:
-            if not read.done():
-                return
-            self._background_read = None
-            self._finish_read(read.result, deadline)
-        elif not read_time <= time.monotonic() < deadline:
-            return
-        elif self._is_group and is_periodic and time.monotonic() < read_time + LINKING_READ_SECONDS:
-            self._background_read = start_thread(sync_mandates)
-            return
-        else:
-            self._finish_read(sync_mandates, deadline)
-        self._periodic_read_time = self._schedule.mandate_read_time
+            if read.done():
+                self._background_read = None
+                self._finish_read(read.result, deadline)
+                if read_time != self._started_read_time:
+                    # Its list may precede the grant for which another read was requested.
+                    self._schedule.mandate_read_time = read_time
+        elif read_time <= time.monotonic() < deadline:
+            self._background_read = start_thread(partial(self._sync_mandates, deadline))
+            self._started_read_time = read_time
 
     def _sync_mandates(self, deadline: float) -> None:
         if isinstance(self._patient, LinkedPatient):
@@ -319,13 +328,19 @@ class SessionLoop:
                 # A turn under a superseded mandate must end before the contributor changes its terms.
                 if mandate.grant.study_id not in self._session.selected_ids:
                     contributor.adopt_mandate(mandate)
-                memberships[mandate.grant.study_id] = mandate, contributor.compute_terms_hash()
+                if self._check_readiness(contributor, mandate):
+                    memberships[mandate.grant.study_id] = mandate, contributor.compute_terms_hash()
+                    self._statuses.record_status(mandate)
+            elif self._is_group:
+                self._statuses.record_status(mandate, AppTooOldError("group has no participant for the study"))
 
         with report_unreadable_mandates():
             mandates = self._patient.list_mandates()
             if not mandates and self._awaits_final_revocations():
                 self._session.adopt_memberships({})
                 return
+        positions = {mandate.position for mandate in mandates}
+        self._readiness_times = {key: value for key, value in self._readiness_times.items() if key in positions}
         for mandate in mandates:
             self._schedule.grant_position = max(self._schedule.grant_position, mandate.position)
             names_device = self._patient.device_key.public_key in mandate.grant.device_keys
@@ -333,14 +348,31 @@ class SessionLoop:
                 try:
                     adopt_mandate(mandate)
                 except Exception as error:
+                    self._statuses.record_status(mandate, error)
                     if not self._is_group:
                         raise
                     if mandate.position not in served.resume_times:
                         _logger.warning("study %d is not served: %r", mandate.grant.study_id, error)
                     served.resume_times[mandate.position] = time.monotonic() + _LOCAL_RETRY_SECONDS
-        if not memberships and not self._is_group:
+        if not memberships and not self._readiness_times and not self._is_group:
             raise NoMandateError(NO_MANDATE_MESSAGE)
         self._session.adopt_memberships(memberships)
+
+    def _check_readiness(self, contributor: Contributor, mandate: Mandate) -> bool:
+        if time.monotonic() < self._readiness_times.get(mandate.position, -math.inf):
+            return False
+        is_retry = self._readiness_times.pop(mandate.position, None) is not None
+        try:
+            contributor.check_readiness(mandate)
+        except NotReadyError as error:
+            self._statuses.record_status(mandate, error)
+            if self._is_single_round:
+                raise
+            if not is_retry:
+                _logger.warning("study %d is not served for now: %s", mandate.grant.study_id, error)
+            delay_seconds = min(_LOCAL_RETRY_SECONDS, mandate.round_ms / 1000 or math.inf)
+            self._readiness_times[mandate.position] = time.monotonic() + delay_seconds
+        return contributor.is_ready
 
     def _awaits_final_revocations(self) -> bool:
         """Raise the error of an unlinked patient, but only once no revocation is pending: no later session sends it."""
@@ -363,6 +395,11 @@ class SessionLoop:
             is_training_error = isinstance(error, TrainingCodeError) or not isinstance(error, FedfenceError)
             if code in _WAITING_REFUSALS:
                 return
+            if isinstance(error, NotReadyError) and (contributor := self._served.contributors[mandate.position]):
+                contributor.is_ready = False
+            # A private study turns every failure that a model can cause into zeros, so none arrives here.
+            if isinstance(error, NotReadyError | TrainingCodeError | MissingColumnError):
+                self._statuses.record_status(mandate, error, is_turn=True)
             if self._is_single_round or (is_training_error and not self._is_group):
                 raise
             if isinstance(error, TrainingCodeError):
@@ -415,6 +452,7 @@ class SessionLoop:
                 turn.check_cancellation,
                 carries_check_in=not self._is_single_round,
             )
+        self._statuses.record_status(turn.mandate, is_turn=True)
         update, assignment = contribution.update, selection.assignment
         _logger.info(
             "study %d, round %d: update accepted, at %.3g times clip_norm",

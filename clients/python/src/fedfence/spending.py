@@ -1,35 +1,31 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
-import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, wait
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
 from fedfence.cells import get_compared_value
 from fedfence.client import Client
-from fedfence.columns_file import FieldColumns, record_columns
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
 from fedfence.encoding import ID_SIZE, JsonObject, encode_base64, get_integer
-from fedfence.errors import (
-    BudgetExhaustedError,
-    FedfenceError,
-    NotPermittedError,
-    RejectionError,
-    UnavailableError,
-    report_malformed,
-)
+from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
 from fedfence.state_store import StateStore
 from fedfence.terms import Terms
-from fedfence.transport import start_thread
 
 _LOCK_TIMEOUT_SECONDS = 10.0
+
+
+def build_device_request(client: Client, patient_id: bytes, device_key: PrivateKey) -> JsonObject:
+    """Return the fields that authenticate a call of DeviceService."""
+    signature = device_key.sign_message(encode_mandate_request(client.cluster_id, patient_id, device_key.public_key))
+    fields = {"patientId": patient_id, "deviceKey": device_key.public_key, "signature": signature}
+    return {key: encode_base64(value) for key, value in fields.items()}
 
 
 def list_device_mandates(
@@ -37,17 +33,12 @@ def list_device_mandates(
     patient_id: bytes,
     device_key: PrivateKey,
     known_terms_hashes: Iterable[bytes] = (),
-    counted_cluster_id: bytes = b"",
     **limits: Any,
 ) -> JsonObject:
     """The response omits the documents of `known_terms_hashes`. `limits` are those of Client.call_ledger."""
-    signature = device_key.sign_message(encode_mandate_request(client.cluster_id, patient_id, device_key.public_key))
-    fields = {"patientId": patient_id, "deviceKey": device_key.public_key, "signature": signature}
-    if counted_cluster_id:
-        fields["countedClusterId"] = counted_cluster_id
-    request: JsonObject = {key: encode_base64(value) for key, value in fields.items()}
+    request = build_device_request(client, patient_id, device_key)
     request["knownTermsHashes"] = list(map(encode_base64, known_terms_hashes))[:MAX_STUDY_COUNT]
-    return client.call_ledger("DeviceService/ListDeviceMandates", request, **limits)
+    return client.call_ledger("DeviceService/ListDeviceMandates", request | {"readsValidity": True}, **limits)
 
 
 def find_listed_mandate(response: JsonObject, study_id: int) -> JsonObject | None:
@@ -67,22 +58,20 @@ def get_earlier_grant_limit(client: Client, mandate: Mandate) -> int:
 
 @dataclass
 class _Spending:
-    # Counts every upload until the ledger shows that no version includes it. It also has
-    # the charges of the patient's other devices, or those would cancel this device's in `unrecorded`.
+    # Counts every upload until the ledger shows that no version includes it.
     spent: int = 0
-    # The part of `spent` that the ledger of `cluster_id` lost in restores from backups.
+    # The part of `spent` that the ledger of `cluster_id` lacks.
+    # A restore charges the rounds that it loses, unless it loses the whole study.
     unrecorded: int = 0
     cluster_id: str = bytes(ID_SIZE).hex()
     # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION or CLUSTER_ID/POSITION/codes.
     evaluated_grant: str = ""
     eligible: bool = False
-    # The position of the mandate under which the device last read the ledger's count.
-    counted_position: int = 0
 
-    def may_lack_charges(self, client: Client, mandate: Mandate) -> bool:
-        """Return whether another device can have contributed since the last read of the ledger's count."""
-        may_follow_grant = get_earlier_grant_limit(client, mandate) > 0
-        return len(mandate.grant.device_keys) > 1 or (may_follow_grant and self.counted_position != mandate.position)
+
+def _parse_spending(entry: JsonObject) -> _Spending:
+    """Ignore the key that only earlier releases wrote."""
+    return _Spending(**{key: value for key, value in entry.items() if key != "counted_position"})
 
 
 class SpendingFile:
@@ -97,79 +86,46 @@ class SpendingFile:
         self._device_key = device_key
         self._store = store
 
-    def decide_eligibility(self, mandate: Mandate, terms: Terms, is_eligible: Callable[[Terms], bool]) -> bool:
+    def decide_eligibility(
+        self, mandate: Mandate, terms: Terms, is_eligible: Callable[[Terms], bool | None]
+    ) -> bool | None:
         """Call `is_eligible` once per grant, or the round in which a device joins would reveal a change of its records.
 
-        Without criteria, a device may still wait for its first record.
+        A device may still wait for its first record: without criteria, or while `is_eligible` returns None.
+        The result is then None.
         """
-        grant = f"{self._client.cluster_id.hex()}/{mandate.position}"
+        grant = f"{mandate.grant.header.cluster_id.hex()}/{mandate.position}"
         # A device of 1f132b5 has stored that no record has a quoted code, so that decision does not count.
         if any(get_compared_value(comparison, value) != value for _, comparison, value in terms.criteria):
             grant += "/codes"
         with self._update_spending(mandate) as spending:
             if spending.evaluated_grant == grant:
                 return spending.eligible
-        if (result := bool(is_eligible(terms))) or terms.criteria:
+        if (result := is_eligible(terms)) or (terms.criteria and result is not None):
             with self._update_spending(mandate) as spending:
-                spending.evaluated_grant, spending.eligible = grant, result
-        return result
+                spending.evaluated_grant, spending.eligible = grant, bool(result)
+            return bool(result)
+        return None
 
     def charge_budget(self, mandate: Mandate, privacy: Privacy, **limits: Any) -> None:
         """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final.
 
-        `limits` are those of Client.call_ledger. A read that the contribution requires uses only `check_cancellation`.
+        `limits` are those of Client.call_ledger.
         """
         cluster_id = self._client.cluster_id.hex()
         with self._update_spending(mandate) as spending:
-            is_restored = spending.spent > 0 and spending.cluster_id != cluster_id
-            # Aborted rounds cost nothing, so they must not end the patient's participation.
-            needs_ledger_count = is_restored or not privacy.allows_contribution(spending.spent)
-        recorded, spent_since_restore, has_ledger_count = 0, 0, needs_ledger_count
-        check_cancellation = limits.get("check_cancellation", lambda: None)
-        late_read: Future[tuple[int, int]] | None = None
-        if needs_ledger_count:
-            with report_malformed(f"privacy budget file {self._path}"):
-                counted_cluster_id = bytes.fromhex(spending.cluster_id) if is_restored else b""
-            recorded, spent_since_restore = self._fetch_recorded_spending(
-                mandate, counted_cluster_id, check_cancellation=check_cancellation
-            )
-        elif spending.may_lack_charges(self._client, mandate):
-            # The ledger enforces its own count, so a failure must not skip the round. The next charge repeats the read.
-            # Client.call_ledger continues a running attempt after `deadline`, so another thread makes the call.
-            future = start_thread(lambda: self._fetch_recorded_spending(mandate, **limits))
-            if wait([future], limits["deadline"] - time.monotonic() if "deadline" in limits else None).done:
-                with suppress(UnavailableError, RejectionError):
-                    (recorded, _), has_ledger_count = future.result(), True
-            else:
-                late_read = future
-            check_cancellation()
+            may_be_lost = spending.spent > 0 and spending.cluster_id != cluster_id and not self._client.is_log_complete
+        # Aborted rounds cost nothing, so they must not end the patient's participation.
+        needs_ledger_count = may_be_lost or not privacy.allows_contribution(spending.spent)
+        recorded = self._fetch_recorded_spending(mandate, **limits) if needs_ledger_count else 0
         with self._update_spending(mandate) as spending:
-            if is_restored and spending.cluster_id != cluster_id:
-                # `spent` lacks the charges of other devices since the restore, so they must not cancel lost ones.
-                spent_at_restore = max(0, recorded - spent_since_restore)
-                spending.unrecorded = max(spending.unrecorded, spending.spent - spent_at_restore)
+            if may_be_lost and spending.cluster_id != cluster_id:
+                spending.unrecorded = max(spending.unrecorded, spending.spent - recorded)
             if needs_ledger_count:
                 spending.spent = recorded + spending.unrecorded
-            if has_ledger_count:
-                spending.spent = max(spending.spent, recorded + spending.unrecorded)
-                spending.counted_position = mandate.position
+            spending.cluster_id = cluster_id
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
-            spending.cluster_id = cluster_id
-        if late_read:
-            late_read.add_done_callback(lambda read: self._apply_late_read(read, mandate, spending, privacy.charge))
-
-    def _apply_late_read(
-        self, read: Future[tuple[int, int]], mandate: Mandate, charged: _Spending, charge: int
-    ) -> None:
-        """Raise the count if it still equals `charged`, its value after the turn's charge."""
-        # After a failure, the next charge repeats the read.
-        with suppress(FedfenceError, OSError):
-            recorded, _ = read.result()
-            with self._update_spending(mandate) as spending:
-                if spending == charged:
-                    spending.spent = max(spending.spent, recorded + spending.unrecorded + charge)
-                    spending.counted_position = mandate.position
 
     def refund_charge(self, mandate: Mandate, privacy: Privacy) -> None:
         """Reverse charge_budget for a contribution of which nothing was sent."""
@@ -185,24 +141,12 @@ class SpendingFile:
         with self._update_spending(mandate) as spending:
             _check_budget(privacy, recorded + spending.unrecorded)
 
-    def _fetch_recorded_spending(
-        self, mandate: Mandate, counted_cluster_id: bytes = b"", **limits: Any
-    ) -> tuple[int, int]:
-        """Return the ledger's count, and its part since the restore that replaced `counted_cluster_id`."""
+    def _fetch_recorded_spending(self, mandate: Mandate, **limits: Any) -> int:
         known_hashes = [terms.compute_hash() for terms in self._store.load_state(skips_errors=True).round_ms_by_terms]
-        response = list_device_mandates(
-            self._client, self._patient_id, self._device_key, known_hashes, counted_cluster_id, **limits
-        )
+        response = list_device_mandates(self._client, self._patient_id, self._device_key, known_hashes, **limits)
         if listed := find_listed_mandate(response, mandate.grant.study_id):
-            return get_integer(listed, "spent"), get_integer(listed, "spentSinceRestore")
+            return get_integer(listed, "spent")
         raise NotPermittedError("ledger has no active mandate for the study that names this device")
-
-    def record_signed_columns(
-        self, study_id: int, columns: FieldColumns, lock_timeout_seconds: float = _LOCK_TIMEOUT_SECONDS
-    ) -> FieldColumns:
-        """Return the union of `columns` and those that earlier calls stored for the study."""
-        path = self._path.with_suffix(".columns")
-        return record_columns(path, *self._build_keys(study_id), columns, lock_timeout_seconds)
 
     def _build_keys(self, study_id: int) -> tuple[str, str]:
         """The key has the study's name, because a restore reuses IDs. A count under the ID moves to the name."""
@@ -216,13 +160,11 @@ class SpendingFile:
         with lock_file(self._path, _LOCK_TIMEOUT_SECONDS):
             with report_malformed(f"privacy budget file {self._path}"):
                 stored = read_json_file(self._path)["studies"] if self._path.exists() else {}
-                entries = [_Spending(**stored[known]) for known in (key, id_key) if known in stored]
+                entries = [_parse_spending(stored[known]) for known in (key, id_key) if known in stored]
             yield (spending := max(entries, key=lambda entry: entry.spent, default=_Spending()))
             studies = {other: entry for other, entry in stored.items() if other not in (key, id_key)}
             if spending != _Spending():
                 studies[key] = asdict(spending)
-                if not spending.counted_position:
-                    del studies[key]["counted_position"]
             if studies != stored:
                 write_json_file(self._path, {"format_version": FORMAT_VERSION, "studies": studies})
 

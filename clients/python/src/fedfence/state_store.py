@@ -35,8 +35,8 @@ class StateStore:
     """It is safe for concurrent use."""
 
     def __init__(self, client: Client, file: StateFile, path: Path, patient_id: bytes) -> None:
-        self._file, self._cluster_id = file, client.cluster_id
-        self._directory = RevocationDirectory(path, patient_id, [client.cluster_id, *client.previous_cluster_ids])
+        self._file, self._client = file, client
+        self._directory = RevocationDirectory(path, patient_id, client)
         # It guards the next four attributes, and is never held while a save waits for a lock or a write.
         self._mutex = threading.Lock()
         self._unsaved_requests: list[RevocationRequest] = []
@@ -53,26 +53,20 @@ class StateStore:
         `skips_damage` ignores only the revocation files that no process can send.
         """
         with self._mutex:
-            # A request is removed after its answer is stored, so this order misses neither.
-            requests, damaged_nonces = self._directory.list_requests(skips_errors=skips_errors)
             with suppress(*_STORAGE_ERRORS if skips_errors else ()):
                 self._last_stored = self._file.load_state()
+            # A revocation of an earlier release leaves the file after it is in the directory, so this order finds it.
+            requests, damaged_nonces = self._directory.list_requests(skips_errors=skips_errors)
             state = self._last_stored.copy_state()
             self._combine_state(state, requests + self._unsaved_requests, self._unsaved_updates)
         if damaged_nonces and not skips_errors and not skips_damage:
-            self._directory.report_damage(sorted(set(damaged_nonces) - state.list_revocation_nonces()))
+            self._directory.report_damage(sorted(damaged_nonces - state.requests.keys()))
         return state
 
-    def load_pending_request(self, request: RevocationRequest) -> RevocationRequest | None:
-        """Return `request`, the pending one that replaces it, or None if it is finished. In doubt it is pending."""
-        with suppress(*_STORAGE_ERRORS):
-            if self._directory.has_directory():
-                pending = self.load_state().list_revocations()
-                return next((other for other in pending if request.nonce in other.list_nonces()), None)
-        return request
-
-    def list_damaged_nonces(self) -> list[bytes]:
-        return self._directory.list_requests(skips_errors=True)[1]
+    def remove_damaged_requests(self) -> None:
+        """A file that remains is reported again."""
+        with suppress(OSError):
+            self._directory.remove_damaged_files()
 
     def list_mandates(self) -> list[Mandate]:
         # A waiting Participant polls this.
@@ -83,8 +77,14 @@ class StateStore:
 
     def apply_update(self, update: StateUpdate) -> None:
         """Change the state in memory, until a save stores the change. `update` must be idempotent."""
+        cluster_id = self._client.cluster_id
+
+        def update_same_log(state: ConsentState) -> None:
+            if self._client.keeps_mandates_of(cluster_id):
+                update(state)
+
         with self._mutex:
-            self._unsaved_updates.append(update)
+            self._unsaved_updates.append(update_same_log)
 
     def apply_request(self, request: RevocationRequest) -> None:
         with self._mutex:
@@ -93,7 +93,6 @@ class StateStore:
     def save_changes(self, lock_timeout_seconds: float) -> None:
         """Store the changes that precede the call. After an exception, try again in the background."""
         with self._mutex:
-            # A later update could remove a request whose file is still being written.
             updates = list(self._unsaved_updates)
         try:
             self._save_requests()
@@ -133,9 +132,8 @@ class StateStore:
     def _combine_state(
         self, state: ConsentState, requests: list[RevocationRequest], updates: list[StateUpdate]
     ) -> None:
-        state.requests = {
-            request.nonce: request.bind_cluster(self._cluster_id) for request in [*state.requests.values(), *requests]
-        }
+        for request in [*state.requests.values(), *requests]:
+            state.add_request(request.bind_cluster(self._client.cluster_id))
         for update in updates:
             update(state)
         state.apply_answers()
@@ -146,8 +144,10 @@ class StateStore:
                 try:
                     self._directory.write_request(self._unsaved_requests[0])
                 except OSError:
-                    # A full disk still permits the removal of answered requests.
-                    self._directory.remove_requests([item for item in self._unsaved_requests if item.is_answer])
+                    # Without a receipt, sending a request again could end a later mandate. A full disk permits removal.
+                    for request in self._unsaved_requests:
+                        if request.answer and not request.answer.position:
+                            self._directory.remove_pending_request(request)
                     raise
                 with self._mutex:
                     del self._unsaved_requests[0]
@@ -157,15 +157,10 @@ class StateStore:
             if not (updates := [update for update in updates if update in self._unsaved_updates]):
                 return
             with self._file.update_state(lock_timeout_seconds) as state:
-                stored, damaged_nonces = self._directory.list_requests()
-                # A damaged file is removed with its signed write, or with the request that replaces it.
-                finished_nonces = state.list_revocation_nonces().intersection(damaged_nonces)
+                stored, _ = self._directory.list_requests()
+                # Earlier releases stored requests in the file, which is saved without them.
+                for nonce in state.requests.keys() - {request.nonce for request in stored}:
+                    self._directory.write_request(state.requests[nonce])
                 self._combine_state(state, stored, updates)
-                finished_nonces -= state.list_revocation_nonces()
-                pending, state.requests = state.requests, {}
-                for request in set(pending.values()).difference(item.bind_cluster(self._cluster_id) for item in stored):
-                    self._directory.write_request(request)
-            self._directory.remove_files(finished_nonces)
-            self._directory.remove_requests([request for request in stored if request.nonce not in pending])
             with self._mutex:
                 del self._unsaved_updates[: len(updates)]

@@ -26,7 +26,27 @@ def find_tensor_order(model: Model, client: Any) -> list[str]:
         # Flower's base class returns an empty list.
         if hasattr(client, "get_parameters") and (parameters := client.get_parameters({})):
             return _match_shapes(model, [tuple(np.shape(array)) for array in parameters])
+        _check_file_order(model)
     return list(model.tensors)
+
+
+def _list_numbers(name: str) -> list[int]:
+    return [int(digits) for digits in re.findall(r"\d+", name)]
+
+
+def _check_file_order(model: Model) -> None:
+    """Refuse tensors of one shape that a writer may have sorted, because `fit` could swap them without an error."""
+    names_by_layout: dict[Any, list[str]] = {}
+    for name, tensor in model.tensors.items():
+        names_by_layout.setdefault((tensor.shape, tensor.dtype), []).append(name)
+    for names in names_by_layout.values():
+        is_indexed = len({_INDEX_PATTERN.sub("0", name) for name in names}) == 1
+        is_ascending = is_indexed and names == sorted(names, key=_list_numbers)
+        if names == sorted(names) and not is_ascending and model.tensors[names[0]].size:
+            raise TrainingCodeError(
+                f"the tensors {names} have one shape, and the client has no get_parameters that shows their order: "
+                "pass tensor_names to the Participant"
+            )
 
 
 def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
@@ -47,5 +67,5 @@ def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
                 f"array {len(order)} of get_parameters matches the layers {candidates} of the model, expected one: "
                 "pass tensor_names=list(model.state_dict()) to the Participant"
             )
-        order += layers.pop(min(candidates, key=lambda layer: [int(digits) for digits in re.findall(r"\d+", layer)]))
+        order += layers.pop(min(candidates, key=_list_numbers))
     return order

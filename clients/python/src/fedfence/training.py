@@ -1,22 +1,25 @@
 """One call of a Flower client on the data that a round's terms permit."""
 
+import json
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from fedfence.code_errors import check_method, has_method
 from fedfence.compact import parse_download
 from fedfence.device_messages import Assignment
 from fedfence.errors import InvalidDataError, NoExamplesError, TrainingCodeError, UnsupportedQueryError
-from fedfence.model import Model
-from fedfence.query import Evaluation
-from fedfence.session import Selection
+from fedfence.flower_app import FlowerApp
+from fedfence.inference import Records, Subgroups
+from fedfence.model import TIES_KEY, Model, convert_tensor
+from fedfence.query import Query, RecordQuery
 from fedfence.standardization import parse_standardization
 from fedfence.tensor_order import find_tensor_order
+from fedfence.terms import Terms
 from fedfence.update import build_narrow_placeholders, compute_delta, encode_delta, encode_digits, quantize_delta
 
 Scalar = bool | bytes | float | int | str
@@ -40,9 +43,31 @@ class Update:
     metrics: Any = None
 
 
-def encode_answer(values: NDArray[np.float64], assignment: Assignment, metrics: Any = None) -> Update:
-    """Return the upload of a device's vector for a query."""
-    return Update(quantize_delta(values, 1, 0)[0] if assignment.charge else encode_digits(values), metrics=metrics)
+def _parse_ties(model: Model) -> dict[str, str]:
+    return dict(json.loads(model.metadata.get(TIES_KEY, "{}")))
+
+
+def answer_query(
+    query: Query,
+    assignment: Assignment,
+    records: Records,
+    terms: Terms | None,
+    prepare_call: Callable[[], "ClientCall"],
+    *,
+    generator: np.random.Generator | None = None,
+) -> Update:
+    """Return the upload of a device's vector. `records` has the columns that the query names."""
+    declarations, means = terms.declarations if terms else None, None
+    if isinstance(query, RecordQuery):
+        values = query.compute_values(records, declarations)
+    elif isinstance(query, Subgroups):
+        record_count, means = prepare_call().evaluate_model()
+        values = query.compute_values(record_count, means, records, declarations)
+    else:
+        record_count, means = prepare_call().evaluate_model()
+        values = query.compute_values(record_count, means)
+    payload = quantize_delta(values, 1, 0, generator)[0] if assignment.charge else encode_digits(values)
+    return Update(payload, metrics=means)
 
 
 @dataclass(frozen=True)
@@ -59,28 +84,30 @@ class ClientCall:
     def prepare_call(
         cls,
         client: FitClient,
-        selection: Selection,
+        assignment: Assignment,
         config: dict[str, Scalar],
         tensor_names: Sequence[str] | None,
         *,
         keeps_file_order: bool,
+        deadline: float,
     ) -> "ClientCall":
-        assignment = selection.assignment
         model = parse_download(assignment.model)
+        # A download may round the two differently.
+        model.tensors.update({name: model.tensors[source] for name, source in _parse_ties(model).items()})
         names = tensor_names or (list(model.tensors) if keeps_file_order else find_tensor_order(model, client))
         if sorted(names) != sorted(model.tensors):
             raise TrainingCodeError(f"tensor_names is {names}, expected each of {list(model.tensors)} once")
         config = config | {
             "server_round": assignment.round,
             "parent_version": assignment.parent_version,
-            "remaining_seconds": selection.compute_training_deadline() - time.monotonic(),
+            "remaining_seconds": deadline - time.monotonic(),
             **parse_standardization(model.metadata),
         }
         if assignment.learning_rate:
             config["learning_rate"] = assignment.learning_rate
         return cls(client, assignment, model, names, config)
 
-    def train_update(self) -> Update:
+    def train_update(self, generator: np.random.Generator | None = None) -> Update:
         assignment, names = self.assignment, self.tensor_names
         placeholders = build_narrow_placeholders(self.model)
         parent = Model(self.model.tensors | placeholders, self.model.metadata)
@@ -94,20 +121,25 @@ class ClientCall:
                 raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(names)}")
             trained = dict(zip(names, trained, strict=True))
         delta = compute_delta(parent.tensors, {**trained, **placeholders})
-        payload, scale_exponent, norm_ratio = encode_delta(parent, delta, assignment)
+        for name, source in _parse_ties(parent).items():
+            if not np.array_equal(convert_tensor(name, trained[name]), convert_tensor(source, trained[source])):
+                raise InvalidDataError(f"fit returned different {name!r} and {source!r}, which were saved as one array")
+        payload, scale_exponent, norm_ratio = encode_delta(parent, delta, assignment, generator)
         weight = max(1, min(int(example_count), assignment.max_weight))
         return Update(payload, scale_exponent, weight, norm_ratio, metrics)
 
-    def evaluate_model(self, evaluation: Evaluation) -> Update:
+    def evaluate_model(self) -> tuple[int, dict[str, Any]]:
         if not has_method(self.client, "evaluate"):
             raise UnsupportedQueryError("round evaluates the model, and the client has no method evaluate")
         loss, example_count, metrics = self._call_method("evaluate")
-        means = {**metrics, "loss": loss}
-        return encode_answer(evaluation.compute_values(int(example_count), means), self.assignment, means)
+        return int(example_count), {**metrics, "loss": loss}
 
     def _call_method(self, name: str) -> Sequence[Any]:
         check_method(self.client, name)
-        result = getattr(self.client, name)(self._copy_arrays(), dict(self.config))
+        arrays: Any = self._copy_arrays()
+        if isinstance(self.client, FlowerApp):
+            arrays = dict(zip(self.tensor_names, arrays, strict=True))
+        result = getattr(self.client, name)(arrays, dict(self.config))
         if not isinstance(result, Sequence) or len(result) != 3:
             raise InvalidDataError(f"{name} must return 3 values: its result, the number of examples, and metrics")
         return result

@@ -16,8 +16,12 @@ from typing import TypeVar
 
 from fedfence.connection import Connection, Link
 from fedfence.errors import UnavailableError
+from fedfence.gateway_probe import GatewayProbes
+from fedfence.hedge import HandshakeRace
 from fedfence.rotation import WriteRotation
 from fedfence.server_list import Server
+from fedfence.sites import SiteChoice, leave_first_site
+from fedfence.trust import ClusterTrust
 
 _MIN_RETRY_DELAY_SECONDS = 0.1
 _FIRST_RETRY_BOUND_SECONDS = 0.5
@@ -61,6 +65,8 @@ class RetryBudget:
     congestion_count: float = math.inf
     # The last such attempt keeps its position in the server's queue until this time on the monotonic clock.
     reply_deadline: float = -math.inf
+    # The call follows failures at the aggregators, so it does not ask them for a successor.
+    is_discovery: bool = False
 
 
 _UNLIMITED_BUDGET = RetryBudget()
@@ -95,10 +101,15 @@ def _double_duration(seconds: float, doubling_count: int) -> float:
 class ServerGroup:
     """The ledgers or the aggregators."""
 
-    def __init__(self, link: Link, attempt_timeout_seconds: float) -> None:
-        self._link = link
+    def __init__(self, link: Link, attempt_timeout_seconds: float, trust: ClusterTrust | None = None) -> None:
+        self._link, self._trust = link, trust
         self._attempt_timeout_seconds = attempt_timeout_seconds
         self._avoid_until: dict[Server, float] = defaultdict(float)
+        self._site_choice = SiteChoice()
+
+    def replace_link(self, link: Link) -> None:
+        """Make calls, also those in progress, use the servers and authorities of a new statement."""
+        self._link = link
 
     def retry_request(
         self,
@@ -116,7 +127,12 @@ class ServerGroup:
         No attempt starts after `deadline` on the monotonic clock. The first uses `kept_connection`, if set.
         With `keep_connection`, a success leaves its connection open.
         """
+        link = self._link
+        if kept_connection and kept_connection.link is not link:
+            kept_connection.close()
+            first_server_name, kept_connection = kept_connection.server.name, None
         errors: dict[Server, str] = {}
+        unreachable: set[Server] = set()
         failure_count = timeout_count = congestion_count = 0
         servers = self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
         for server in itertools.cycle(servers):
@@ -130,15 +146,27 @@ class ServerGroup:
             try:
                 result = send_request(connection)
                 is_kept = keep_connection
+                self._record_answer(servers[0], server)
                 return result
             except _RETRYABLE_ERRORS as error:
                 retry_time = self._record_failure(server, error, errors, failure_count)
+                if not retry_budget.is_discovery:
+                    self._record_unreachable(connection, error, unreachable, servers)
                 timeout_count += isinstance(error, TimeoutError)
                 congestion_count += isinstance(error, TimeoutError) or connection.was_shed
                 failure_count += not isinstance(error, RetryableError) or error.is_failure
             finally:
                 if not is_kept:
                     connection.close()
+                self._follow_statement(connection)
+            if self._link is not link:
+                return self.retry_request(
+                    send_request,
+                    deadline,
+                    retry_budget=retry_budget,
+                    keep_connection=keep_connection,
+                    check_cancellation=check_cancellation,
+                )
             if congestion_count >= retry_budget.congestion_count:
                 raise CongestionError(*_build_unavailable_error(errors).args)
             if failure_count >= retry_budget.failure_count:
@@ -146,25 +174,21 @@ class ServerGroup:
             sleep_until(min(deadline, retry_time), check_cancellation)
         raise _build_unavailable_error(errors)
 
-    def retry_write(
-        self,
-        send_request: Callable[[Connection], _Result],
-        deadline: float,
-        check_write: Callable[[], None] | None = None,
-    ) -> _Result:
-        """Like retry_request, but a slow attempt stays open while other servers are tried, at most one per server.
-
-        `check_write` runs before each attempt, and while attempts are open. Its exception ends them.
-        """
+    def retry_write(self, send_request: Callable[[Connection], _Result], deadline: float) -> _Result:
+        """Like retry_request, but a slow attempt stays open while other servers are tried, at most one per server."""
         results: queue.SimpleQueue[tuple[Connection, _Result | Exception]] = queue.SimpleQueue()
 
         def run_attempt(connection: Connection) -> None:
             with closing(connection):
                 try:
-                    results.put((connection, send_request(connection)))
+                    result: _Result | Exception = send_request(connection)
                 except Exception as error:
-                    results.put((connection, error))
+                    result = error
+            self._follow_statement(connection)
+            results.put((connection, result))
 
+        link = self._link
+        unreachable: set[Server] = set()
         servers = self._order_servers("")
         rotation, retry_time = WriteRotation(servers), 0.0
         errors: dict[Server, str] = {}
@@ -174,16 +198,31 @@ class ServerGroup:
         first_time, timeout_count, dialed_timeout_count, was_refused = time.monotonic(), 0, 0, False
         overdue_seconds = _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
+        race, attempt_count = HandshakeRace(self._attempt_timeout_seconds), 0
+        probes = GatewayProbes(slow_seconds, overdue_seconds, self._attempt_timeout_seconds)
         try:
-            while (now := time.monotonic()) < deadline:
-                if check_write:
-                    check_write()
+            while (now := time.monotonic()) < deadline and self._link is link:
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
-                server = rotation.find_server(is_overdue=now - first_time >= overdue_seconds)
+                if is_hedge := attempt_count == len(attempts) == 1 and race.compute_hedge_time() < start_time:
+                    start_time = race.compute_hedge_time()
+                elif len(attempts) > 1 and attempts == race.connections:
+                    # A hedge is an early second attempt, and does not advance the third.
+                    start_time = max(start_time, first_time + 2 * slow_seconds)
+                probe_time = (
+                    probes.next_time if rotation.has_many_gateways and rotation.open_gateway_count else math.inf
+                )
+                if now >= probe_time:
+                    probes.start_probe(next(attempt.server for attempt in attempts if attempt.server.is_gateway))
+                    continue
+                is_overdue, is_confirmed = now - first_time >= overdue_seconds, now < probes.confirmation_deadline
+                server = rotation.find_server(is_overdue=is_overdue, is_confirmed=is_confirmed)
                 if server and now >= start_time:
                     connection, retry_time = Connection(self._link, server), math.inf
                     rotation.take_server(server)
-                    connection.waits_for_majority = was_refused or bool(attempts)
+                    if is_hedge or not attempt_count:
+                        race.add_connection(connection)
+                    attempt_count += 1
+                    connection.waits_for_majority = was_refused or (bool(attempts) and not is_hedge)
                     if server.is_gateway and rotation.open_gateway_count > 1:
                         # Only one attempt waits in a gateway's queue, so that the others can go to voters.
                         self._set_write_timeouts(connection, 0, 0)
@@ -200,16 +239,20 @@ class ServerGroup:
                     threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
                     continue
                 try:
-                    wake_time = min(deadline, start_time if server else math.inf, now + _POLL_SECONDS)
+                    wake_time = min(deadline, start_time if server else math.inf, probe_time, now + _POLL_SECONDS)
                     connection, result = results.get(timeout=wake_time - now)
                 except queue.Empty:
                     continue
                 attempts.remove(connection)
                 if not isinstance(result, Exception):
+                    self._record_answer(servers[0], connection.server)
                     return result
                 if not isinstance(result, _RETRYABLE_ERRORS):
                     raise result
                 rotation.return_server(connection.server)
+                if race.has_lost(connection):
+                    continue
+                self._record_unreachable(connection, result, unreachable, servers)
                 timeout_count += isinstance(result, TimeoutError)
                 dialed_timeout_count += isinstance(result, TimeoutError) and connection.was_dialed
                 was_refused |= isinstance(result, RetryableError)
@@ -226,7 +269,25 @@ class ServerGroup:
         finally:
             for connection in attempts:
                 connection.abort_request()
+        if self._link is not link and now < deadline:
+            return self.retry_write(send_request, deadline)
         raise _build_unavailable_error(errors)
+
+    def _follow_statement(self, connection: Connection) -> None:
+        if self._trust and connection.needs_statement and connection.link is self._link:
+            self._trust.fetch_statement(connection.server)
+
+    def _record_unreachable(
+        self, connection: Connection, error: Exception, unreachable: set[Server], servers: list[Server]
+    ) -> None:
+        """Ask the aggregators for a statement once a call has reached none of the replicas in `servers`."""
+        is_busy = connection.was_shed or (connection.was_dialed and isinstance(error, TimeoutError))
+        if is_busy or isinstance(error, RetryableError) or self._link.role != "ledger":
+            unreachable.clear()
+            return
+        unreachable.add(connection.server)
+        if self._trust and unreachable.issuperset(servers):
+            self._trust.search_successor(self._link.directory.order_servers("aggregator"))
 
     def _compute_last_timeout(self, deadline: float) -> float:
         """Like a write's timeout, it exceeds the longest supported round trip."""
@@ -240,9 +301,20 @@ class ServerGroup:
         connection.timeout_seconds = _double_duration(seconds, doubling_count)
 
     def _order_servers(self, first_server_name: str) -> list[Server]:
-        servers, now = self._link.directory.order_servers(self._link.role), time.monotonic()
+        directory, role, now = self._link.directory, self._link.role, time.monotonic()
+        servers, sites = directory.order_servers(role), directory.map_sites()
+        # The schedule, and not distance, spreads devices over the aggregators.
+        if role == "ledger" and not first_server_name:
+            timeout_seconds = _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
+            if near_site := self._site_choice.find_near_site(servers, sites, timeout_seconds):
+                servers = directory.order_servers(role, near_site)
         first_server = next((server for server in servers if server.name == first_server_name), None)
-        return sorted(servers, key=lambda server: (server != first_server, self._avoid_until[server] > now))
+        servers.sort(key=lambda server: (server != first_server, self._avoid_until[server] > now))
+        return leave_first_site(servers, sites)
+
+    def _record_answer(self, first_server: Server, answering_server: Server) -> None:
+        sites = self._link.directory.map_sites()
+        self._site_choice.record_answer(sites.get(first_server.name), sites.get(answering_server.name))
 
     def _record_failure(self, server: Server, error: Exception, errors: dict[Server, str], failure_count: int) -> float:
         """Add `error` to `errors`, and return the time of the next attempt."""
@@ -252,7 +324,7 @@ class ServerGroup:
             errors[server] = str(error)
             return now + max(delay_seconds, error.delay_seconds)
         is_first_refusal = self._avoid_until[server] < now and isinstance(error, ConnectionRefusedError)
-        if is_first_refusal and len(self._order_servers("")) > 1:
+        if is_first_refusal and len(self._link.directory.order_servers(self._link.role)) > 1:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds

@@ -66,7 +66,9 @@ def _split_integers(array: ArrayLike) -> _Vector:
     return np.array([values - remainders, remainders], np.float64)
 
 
-def encode_delta(model: Model, delta: _Vector, assignment: Assignment) -> tuple[bytes, int, float]:
+def encode_delta(
+    model: Model, delta: _Vector, assignment: Assignment, generator: np.random.Generator | None = None
+) -> tuple[bytes, int, float]:
     """Return the payload, the scale exponent and the weights' norm ratio. It overwrites `delta`."""
     clip_norm = bound = assignment.clip_norm
     if not 0 < clip_norm < math.inf:
@@ -77,7 +79,7 @@ def encode_delta(model: Model, delta: _Vector, assignment: Assignment) -> tuple[
     if assignment.has_clipping_indicator:
         _clip_vector(vector, bound)
         vector = np.append(vector, clip_norm * _INDICATOR_NORM_SHARE * (1 if norm_ratio > 1 else -1))
-    payload, scale_exponent = quantize_delta(vector, clip_norm, assignment.max_scale_exponent)
+    payload, scale_exponent = quantize_delta(vector, clip_norm, assignment.max_scale_exponent, generator)
     return payload + digits, scale_exponent, norm_ratio
 
 
@@ -141,12 +143,14 @@ def _clip_vector(vector: _Vector, bound: float) -> None:
     vector *= bound / max(_compute_norm(vector), bound)
 
 
-def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) -> tuple[bytes, int]:
+def quantize_delta(
+    delta: _Vector, clip_norm: float, max_scale_exponent: int, generator: np.random.Generator | None = None
+) -> tuple[bytes, int]:
     """Return `delta`, clipped to `clip_norm`, as int16 multiples of clip_norm / 32767 / 2**exponent, and exponent."""
     scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, max(delta.max(), -delta.min())
     while exponent < max_scale_exponent and 2 * scale * largest <= _MAX_QUANTIZED:
         scale, exponent = 2 * scale, exponent + 1
-    quantized, generator = np.empty(delta.size, "<i2"), np.random.default_rng()
+    quantized, generator = np.empty(delta.size, "<i2"), np.random.default_rng(generator)
 
     def round_values(scale: float) -> int:
         squared_norm = 0

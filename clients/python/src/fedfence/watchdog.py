@@ -53,6 +53,7 @@ class Watchdog:
         job = {
             "module_paths": [str(Path(path).resolve()) for path in sys.path],
             "cluster_file": str(patient.client.cluster_file),
+            "state_directory": str(patient.client.trust.path.parent),
             "servers": patient.client.directory.encode_servers(),
             "server_name": selection.server_name,
             "patient_file": str(patient.path),
@@ -102,7 +103,7 @@ def _spawn_process(input_descriptor: int) -> int:
 
 def upload_zeros(job: JsonObject, upload: bytes) -> int:
     """Run in the watchdog's process, and return its exit status."""
-    client = Client(job["cluster_file"])
+    client = Client(job["cluster_file"], state_directory=job["state_directory"])
     client.directory.restore_servers(job["servers"])
     patient = (LinkedPatient if job["is_linked"] else Patient)(client, job["patient_file"])
     device = Device(client, patient.device_key)

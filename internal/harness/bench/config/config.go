@@ -137,7 +137,9 @@ func (r *Run) CreateHistory(file HistoryFile) (*history.Recorder, error) {
 		ClockUncertainty:  file.ClockUncertainty,
 		FollowsClockSteps: file.FollowsClockSteps,
 		LedgerCount:       len(r.Cluster.Ledgers),
+		AggregatorCount:   len(r.Cluster.Aggregators),
 		RecoveryBound:     r.Workload.Expectations.MaxRecoverySeconds.ConvertToDuration(),
+		MaxSiteRoundTrip:  r.Workload.GetMaxSiteRoundTrip(),
 		RecordedUpdates:   r.Train,
 		CohortRule: &history.CohortRule{
 			MinFraction: r.Workload.Expectations.MinCohortFraction, AvailabilityFraction: r.Workload.DeviceBehavior.AvailabilityFraction,

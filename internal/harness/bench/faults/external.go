@@ -46,7 +46,7 @@ func LoadExternalFaults(path string, cluster *protocol.Cluster) ([]*history.Faul
 }
 
 func (f externalFault) convertToEvent(cluster *protocol.Cluster) (*history.Fault, error) {
-	actions := []string{history.ActionCrash, history.ActionPause, history.ActionPartition, history.ActionWipe, history.ActionRollback}
+	actions := []string{history.ActionCrash, history.ActionPause, history.ActionPartition, history.ActionWipe, history.ActionRollback, history.ActionTerminate}
 	if !slices.Contains(actions, f.Action) {
 		return nil, fmt.Errorf("action is %q, expected one of %q", f.Action, actions)
 	}

@@ -10,19 +10,21 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 // server counts the faults that are in effect on one node.
 type server struct {
-	mutex                             sync.Mutex
-	faultCount, downCount, pauseCount int
+	mutex                 sync.Mutex
+	downCount, pauseCount int
+	// faultCount is read without mutex, which is held for a whole drain.
+	faultCount atomic.Int64
 }
 
 // Injector applies the faults of one run.
@@ -45,18 +47,16 @@ func NeedsProxies(faults []workload.Fault) bool {
 // the data directory of every server that a rollback could target.
 func NewInjector(c *localcluster.Cluster, faults []workload.Fault, copyDirectory string) (*Injector, error) {
 	in := &Injector{cluster: c, faults: faults, copyDirectory: copyDirectory, servers: make(map[string]*server)}
-	for _, role := range []pki.Role{pki.RoleLedger, pki.RoleAggregator} {
+	for _, name := range c.ListNodes("") {
+		in.servers[name] = new(server)
 		needsCopy := slices.ContainsFunc(faults, func(fault workload.Fault) bool {
-			return fault.Action == workload.FaultRollback && getRole(fault.Target) == role
+			return fault.Action == workload.FaultRollback && slices.Contains(in.listCandidates(fault.Target), name)
 		})
-		for _, name := range c.ListNodes(role) {
-			in.servers[name] = new(server)
-			if !needsCopy {
-				continue
-			}
-			if err := c.CopyData(name, filepath.Join(copyDirectory, name)); err != nil {
-				return nil, err
-			}
+		if !needsCopy {
+			continue
+		}
+		if err := c.CopyData(name, filepath.Join(copyDirectory, name)); err != nil {
+			return nil, err
 		}
 	}
 	return in, nil
@@ -87,10 +87,8 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase
 		return nil
 	}
 	slog.Info("injecting fault", "time_seconds", fault.StartSeconds, "action", fault.Action, "target", fault.Target, "servers", names)
-	event := &history.Fault{Action: string(fault.Action), Ledgers: names, Scheduled: startTime, Start: history.ReadClock()}
-	if getRole(fault.Target) == pki.RoleAggregator {
-		event.Ledgers, event.Aggregators = nil, names
-	}
+	event := &history.Fault{Action: string(fault.Action), Site: fault.Target.GetSiteName(), Scheduled: startTime, Start: history.ReadClock()}
+	event.Ledgers, event.Aggregators = in.listAffectedServers(fault, names)
 	defer recorder.RecordEvent(event)
 	if err := in.changeServers(names, fault.Action, in.applyFault); err != nil {
 		return err
@@ -98,7 +96,7 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase
 	healPartition := func() {}
 	if fault.Action == workload.FaultPartition {
 		var err error
-		if healPartition, err = in.isolateServers(names); err != nil {
+		if healPartition, err = in.isolateServers(fault.Target, names); err != nil {
 			return err
 		}
 	}
@@ -111,11 +109,15 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase
 	return in.changeServers(names, fault.Action, in.removeFault)
 }
 
-// isolateServers cuts each server off from every other, those in names included.
-func (in *Injector) isolateServers(names []string) (heal func(), err error) {
+// isolateServers cuts each server in names off from every other. The servers of a targeted site still reach each other.
+func (in *Injector) isolateServers(target workload.FaultTarget, names []string) (heal func(), err error) {
+	groupSize := 1
+	if target.GetSiteName() != "" {
+		groupSize = len(names)
+	}
 	var heals []func()
-	for _, name := range names {
-		healServer, err := in.cluster.IsolateNodes(name)
+	for group := range slices.Chunk(names, groupSize) {
+		healServer, err := in.cluster.IsolateNodes(group...)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +145,7 @@ func (in *Injector) changeServers(names []string, action workload.FaultAction, c
 }
 
 func (in *Injector) applyFault(name string, s *server, action workload.FaultAction) error {
-	s.faultCount++
+	s.faultCount.Add(1)
 	switch action {
 	case workload.FaultPartition:
 		return nil
@@ -155,6 +157,13 @@ func (in *Injector) applyFault(name string, s *server, action workload.FaultActi
 	}
 	s.downCount++
 	switch action {
+	case workload.FaultTerminate:
+		err := in.cluster.TerminateNode(name)
+		if errors.Is(err, localcluster.ErrKilledAfterTimeout) {
+			slog.Warn("killed a server that SIGTERM did not stop", "error", err)
+			return nil
+		}
+		return err
 	case workload.FaultWipe:
 		return in.cluster.WipeNode(name)
 	case workload.FaultRollback:
@@ -165,7 +174,7 @@ func (in *Injector) applyFault(name string, s *server, action workload.FaultActi
 }
 
 func (in *Injector) removeFault(name string, s *server, action workload.FaultAction) error {
-	s.faultCount--
+	s.faultCount.Add(-1)
 	switch action {
 	case workload.FaultPartition:
 		return nil

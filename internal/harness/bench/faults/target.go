@@ -18,17 +18,45 @@ const (
 	uploadWindowSize = 5 * time.Second
 )
 
-func getRole(target workload.FaultTarget) pki.Role {
-	if target == workload.TargetAggregatorBusiest || target == workload.TargetAggregatorAll {
-		return pki.RoleAggregator
+// listCandidates returns the servers that target can name at any time.
+func (in *Injector) listCandidates(target workload.FaultTarget) []string {
+	if siteName := target.GetSiteName(); siteName != "" {
+		return slices.DeleteFunc(in.cluster.ListNodes(""), func(name string) bool { return in.cluster.GetSiteName(name) != siteName })
 	}
-	return pki.RoleLedger
+	if target == workload.TargetAggregatorBusiest || target == workload.TargetAggregatorAll {
+		return in.cluster.ListNodes(pki.RoleAggregator)
+	}
+	return in.cluster.ListNodes(pki.RoleLedger)
+}
+
+// listAffectedServers returns the servers of a history.Fault. They are targetNames, unless those are
+// a partitioned site with a ledger majority: that site keeps serving, and all other servers lose the majority.
+func (in *Injector) listAffectedServers(fault workload.Fault, targetNames []string) (ledgers, aggregators []string) {
+	targetReplicas, otherReplicas := splitNames(in.cluster.ListNodes(pki.RoleLedger), targetNames)
+	affectedNames := targetNames
+	if fault.Action == workload.FaultPartition && fault.Target.GetSiteName() != "" && len(targetReplicas) > len(otherReplicas) {
+		_, affectedNames = splitNames(in.cluster.ListNodes(""), targetNames)
+	}
+	aggregators, ledgers = splitNames(affectedNames, in.cluster.ListNodes(pki.RoleAggregator))
+	return ledgers, aggregators
+}
+
+// splitNames divides names by their membership in set.
+func splitNames(names, set []string) (members, others []string) {
+	for _, name := range names {
+		if slices.Contains(set, name) {
+			members = append(members, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	return members, others
 }
 
 // resolveTarget returns the servers that target names now.
 func (in *Injector) resolveTarget(ctx context.Context, target workload.FaultTarget) []string {
-	all := in.cluster.ListNodes(getRole(target))
-	if target == workload.TargetLedgerAll || target == workload.TargetAggregatorAll {
+	all := in.listCandidates(target)
+	if target == workload.TargetLedgerAll || target == workload.TargetAggregatorAll || target.GetSiteName() != "" {
 		return all
 	}
 	healthy := in.listHealthyServers(ctx, all)
@@ -59,12 +87,7 @@ func (in *Injector) resolveTarget(ctx context.Context, target workload.FaultTarg
 // listHealthyServers returns those of names that have no fault and are ready.
 // If none is ready, as without a ledger majority, it returns all without a fault.
 func (in *Injector) listHealthyServers(ctx context.Context, names []string) []string {
-	withoutFault := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		s := in.servers[name]
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.faultCount > 0
-	})
+	withoutFault := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return in.servers[name].faultCount.Load() > 0 })
 	ready := slices.DeleteFunc(slices.Clone(withoutFault), func(name string) bool {
 		ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 		defer cancel()

@@ -88,18 +88,6 @@ func (h *handler) getOpenRound(studyID uint32) (*study, *floorRound, *protocol.R
 	return s, s.round, nil
 }
 
-func (h *handler) CheckIn(_ context.Context, body []byte) (round.Reply, *protocol.Refusal) {
-	checkIn, err := protocol.ParseCheckIn(body)
-	if err != nil {
-		return round.Reply{}, newRefusal(protocol.CodeMalformed)
-	}
-	_, r, refusal := h.getOpenRound(checkIn.Study)
-	if refusal != nil {
-		return round.Reply{}, refusal
-	}
-	return round.Reply{Parts: [][]byte{(&protocol.Assignment{TimeMs: time.Now().UnixMilli()}).AppendPrefix(body[:0]), r.task}}, nil
-}
-
 func (h *handler) CheckInSession(_ context.Context, request *protocol.SessionCheckIn) (reply round.Reply, _ *protocol.Refusal) {
 	part := (&protocol.SessionReply{TimeMs: time.Now().UnixMilli()}).AppendHeader(nil)
 	for _, checkIn := range request.Studies {
@@ -119,13 +107,11 @@ func (h *handler) CheckInSession(_ context.Context, request *protocol.SessionChe
 	return reply, nil
 }
 
-func (h *handler) HandleUpload(body []byte) *protocol.Refusal {
-	upload, err := protocol.ParseUpload(body)
-	if err != nil {
-		return newRefusal(protocol.CodeMalformed)
-	}
-	return h.HandleParsedUpload(&upload, retention.WrapBytes(upload.Payload))
+func (h *handler) VerifySignature(message protocol.SignedMessage) bool {
+	return h.verifier.VerifySignature(message)
 }
+
+func (*handler) IsKnownDevice(protocol.ID) bool { return true }
 
 func (h *handler) HandleParsedUpload(upload *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
 	s, r, refusal := h.getOpenRound(upload.Study)
@@ -138,9 +124,7 @@ func (h *handler) HandleParsedUpload(upload *protocol.Upload, payload *retention
 		return newRefusal(protocol.CodeWrongParent)
 	case !s.format.IsValidPayloadSize(payload.GetSize()):
 		return newRefusal(protocol.CodeWrongLength)
-	case !h.verifier.VerifySignature(protocol.SignedMessage{
-		Key: upload.Key, Message: upload.EncodeSignedMessage(h.run.Cluster.ID, upload.HashPayload(payload.GetParts())), Signature: upload.Signature[:],
-	}):
+	case !upload.IsAuthentic(h.run.Cluster.ID, payload.GetParts(), h.VerifySignature):
 		return newRefusal(protocol.CodeBadSignature)
 	}
 	r.mutex.Lock()

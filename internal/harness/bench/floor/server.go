@@ -14,7 +14,7 @@ import (
 // ServeDevices runs one floor server, with the address, certificate and ticket keys of an
 // aggregator's node directory, until ctx ends.
 func ServeDevices(ctx context.Context, run *config.Run, aggregator *node.Config) error {
-	port := deviceapi.NewConfig(aggregator, server.DefaultMemoryBudgetBytes)
+	port := deviceapi.NewConfig(aggregator, server.DefaultMemoryBudgetBytes, deviceapi.IsPSKResumptionDefault)
 	handler, err := newHandler(run)
 	if err != nil {
 		return err

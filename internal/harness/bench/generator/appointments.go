@@ -2,21 +2,24 @@ package generator
 
 import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule/rotation"
 )
 
 // newAppointmentSetter returns the function that gives a device that is always awake its first appointments.
 func (g *generator) newAppointmentSetter() func(*simulatedDevice) {
 	var demands []schedule.Demand
 	for _, s := range g.population.studies {
-		durationMs := int64(s.getRoundMs())
-		timing := schedule.Timing{NextOpenMs: s.FirstOpenSeconds.ConvertToDuration().Milliseconds(), DurationMs: durationMs, PeriodMs: durationMs}
-		demands = append(demands, schedule.Demand{Timing: timing, DeviceCount: min(s.CohortSize, s.EnrolledCount)})
+		deviceCount := min(s.CohortSize, s.EnrolledCount)
+		round := rotation.Round{
+			Plan: rotation.Plan{CohortSize: uint32(deviceCount)}, DueMs: g.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds(), DurationMs: int64(s.getRoundMs()),
+		}
+		demands = append(demands, schedule.Demand{Round: round, DeviceCount: deviceCount})
 	}
 	var appointments []*schedule.FirstAppointments
 	for i, s := range g.population.studies {
-		first := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), s.getRoundMs(), s.EnrolledCount, g.run.StartTimeMs+demands[i].NextOpenMs)
-		first.AssumedLoad = schedule.AllocateCapacity(demands[i], 0, schedule.ComputeLoad(demands[i], demands), make([]schedule.Server, len(g.run.Cluster.Aggregators))).AssumedLoad
-		appointments = append(appointments, first)
+		allocation := schedule.AllocateCapacity(demands[i], 0, schedule.ComputeLoad(demands[i], demands), make([]schedule.Server, len(g.run.Cluster.Aggregators)))
+		limits := rotation.Limits{CohortSize: uint32(s.CohortSize), FirstOverbooking: allocation.FirstOverbooking}
+		appointments = append(appointments, schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, s.EnrolledCount, limits, demands[i].Round.DueMs, demands[i].Round.DurationMs))
 	}
 	return func(d *simulatedDevice) {
 		for _, m := range d.owner.memberships {

@@ -32,7 +32,7 @@ type dialer struct {
 
 // newDialer resolves each server's name once. A phone resolves names on its
 // own CPU, whereas thousands of lookups per second in one process queue up in the
-// resolver until the generator stalls: see journal/scale.md.
+// resolver until the generator stalls: see journal/measurements/scale.md.
 func newDialer(cluster *protocol.Cluster) (*dialer, error) {
 	fileLimit, err := netconn.GetOpenFileLimit()
 	if err != nil {

@@ -122,6 +122,10 @@ func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.
 	simulatedDevice := s.getDevice(s.patient)
 	grant := simulatedDevice.getAccount().NewGrant(s.run.Cluster.ID, m.study.created, simulatedDevice.key.PublicKey())
 	_, grant.PreviousPosition = s.population.getMandate(m)
+	if s.patient.keyPosition > 0 {
+		info := &fedfencev1.ClusterInfo{ClusterVersion: protocol.ValidityClusterVersion, TimeMs: time.Now().Add(s.clock.Offset).UnixMilli()}
+		grant.Validity = client.NewValidity(info, s.patient.keyPosition)
+	}
 	edit(grant)
 	write, receipt, err := s.sendPayload(simulatedDevice, grant)
 	if err == nil {
@@ -135,7 +139,16 @@ func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.
 func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 	defer s.population.endWrite(memberships...)
 	simulatedDevice := s.getDevice(s.patient)
-	_, receipt, err := s.sendPayload(simulatedDevice, &protocol.Revocation{Header: simulatedDevice.getAccount().NewHeader(s.run.Cluster.ID), Study: studyID})
+	var revocation protocol.Payload
+	switch account := simulatedDevice.getAccount(); {
+	case s.patient.keyPosition == 0:
+		revocation = &protocol.Revocation{Header: account.NewHeader(s.run.Cluster.ID), Study: studyID}
+	case studyID == protocol.AllStudies:
+		revocation = &protocol.NamedRevocation{Header: account.NewHeader(s.run.Cluster.GetExchangeID())}
+	default:
+		revocation = &protocol.NamedRevocation{Header: account.NewHeader(s.run.Cluster.GetExchangeID()), StudyName: memberships[0].study.created.Name}
+	}
+	_, receipt, err := s.sendPayload(simulatedDevice, revocation)
 	if err != nil {
 		return
 	}
@@ -163,7 +176,7 @@ func (s step) sendPayload(simulatedDevice *simulatedDevice, payload protocol.Pay
 		s.failRun(err)
 		return nil, nil, err
 	}
-	_, isRevocation := payload.(*protocol.Revocation)
+	isRevocation := protocol.IsRevocation(payload)
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
 	receipt, err := simulatedDevice.getAccount().portal.Send(simulatedDevice.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {

@@ -31,6 +31,9 @@
 // The generator emulates each slow link, with its TCP handshake. Four round trips and the transfer time are subtracted
 // from that patient's latencies, and added to an upload's scheduled time to decide its eligibility. Such a patient
 // never shares connections, even in pooled mode.
+//
+// A patient's connections to the servers of another site have the round trip of that site link, TCP handshake included,
+// and no rate limit. Nothing is subtracted for them. Each site has its own connection pools. The floor ignores sites.
 package generator
 
 import (
@@ -86,10 +89,10 @@ type generator struct {
 	clock    config.Clock
 	recorder *history.Recorder
 	dialer   *dialer
-	// slowClients never pools connections: each of its patients has a link of their own.
-	clients, slowClients clientPair
-	isFloor              bool
-	population           *population
+	// clientsBySite has one entry, with the key "", if the workload has no sites.
+	clientsBySite map[string]*siteClients
+	isFloor       bool
+	population    *population
 	// controlTasks are consent events and version reads, which a backlog of deviceTasks must not delay.
 	controlTasks, deviceTasks *scheduler
 	progress                  progressCounter
@@ -125,11 +128,9 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 	if g.dialer, err = newDialer(run.Cluster); err != nil {
 		return err
 	}
-	for pair, mode := range map[*clientPair]client.ConnectionMode{&g.clients: run.Connections, &g.slowClients: client.PerDevice} {
-		if *pair, err = g.newClientPair(mode); err != nil {
-			return err
-		}
-		defer pair.closeClients()
+	defer g.closeClients()
+	if err := g.createClients(); err != nil {
+		return err
 	}
 	file := config.HistoryFile{Path: options.HistoryPath, Index: options.Shard.Index, Count: options.Shard.Count + 1, ClockUncertainty: g.clock.Uncertainty}
 	if g.recorder, err = run.CreateHistory(file); err != nil {

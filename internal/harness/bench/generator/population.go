@@ -47,6 +47,8 @@ func (s *study) getRoundAt(now time.Time) uint64 {
 type patient struct {
 	index       uint32
 	memberships []*membership
+	// keyPosition is 0 below cluster version 4.
+	keyPosition uint64
 	// revokeAllPosition is guarded by population.mutex.
 	revokeAllPosition uint64
 

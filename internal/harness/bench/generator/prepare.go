@@ -73,6 +73,9 @@ func (g *generator) compareDownloads(auditor *client.Client) error {
 // position of the last one, which precedes every round.
 func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err error) {
 	err = setup.ReadState(statePath, g.run, g.plan, g.clock.Offset, func(batch *setup.Batch) {
+		for i, position := range batch.KeyPositions {
+			g.population.patients[i].keyPosition = position
+		}
 		event := history.ConsentWrite{Request: batch.Request}
 		for _, initial := range batch.Mandates {
 			m := &g.population.studies[batch.Study].memberships[initial.Member]

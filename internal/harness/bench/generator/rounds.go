@@ -7,8 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 )
 
@@ -41,16 +44,21 @@ func newRoundWatcher(g *generator, researcher, auditor *client.Client) *roundWat
 
 // startStudies activates the owned studies, each from its first open time.
 func (w *roundWatcher) startStudies(ctx context.Context) error {
+	var calls errgroup.Group
+	calls.SetLimit(setup.MaxStudyCallCount)
 	for _, s := range w.population.studies {
 		if !w.plan.Shard.OwnsIndex(s.Index) {
 			continue
 		}
 		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
-		if _, err := w.researcher.SetStudyState(ctx, s.created.ID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
-			return fmt.Errorf("start study %d: %w", s.created.ID, err)
-		}
+		calls.Go(func() error {
+			if _, err := w.researcher.SetStudyState(ctx, s.created.ID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
+				return fmt.Errorf("start study %d: %w", s.created.ID, err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return calls.Wait()
 }
 
 // watchRounds returns after the timed phase, once every owned round that closed

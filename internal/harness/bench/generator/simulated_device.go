@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
@@ -58,12 +59,13 @@ type deviceMandate struct {
 
 func (g *generator) getDevice(p *patient) *simulatedDevice {
 	p.createDevice.Do(func() {
+		site := g.clientsBySite[g.plan.DrawSiteName(p.index)]
 		d := &simulatedDevice{
 			generator: g, owner: p, patientID: setup.DerivePatientID(g.run, p.index), key: setup.DeriveDeviceKey(g.run, p.index),
-			clients: &g.clients, link: g.plan.DrawLink(p.index),
+			clients: &site.clients, link: g.plan.DrawLink(p.index),
 		}
 		if d.link != nil {
-			d.clients, d.emulator = &g.slowClients, slowlink.New(d.link.GetRoundTrip(), d.link.KilobitsPerSecond)
+			d.clients, d.emulator = &site.slowClients, slowlink.New(d.link.GetRoundTrip(), d.link.KilobitsPerSecond)
 		}
 		d.window = history.DrawFirstWindow(uint64(g.run.Workload.Seed), history.GetPatientKey(d.patientID), g.run.Workload.DeviceBehavior.WakePatterns)
 		d.device, p.simulatedDevice = d.clients.devices.NewDevice(d.key), d
@@ -112,10 +114,16 @@ func (d *simulatedDevice) ReadMandates(ctx context.Context, options ...client.Ca
 	mandates, err := d.getAccount().linked.SyncMandates(ctx, options...)
 	d.mandateMutex.Lock()
 	defer d.mandateMutex.Unlock()
+	var statuses []*fedfencev1.DeviceStatus
 	for _, listed := range mandates {
 		if m := d.findMembership(listed.Grant.Study); m != nil && listed.Position > m.deviceMandate.position {
 			m.deviceMandate = deviceMandate{position: listed.Position, index: listed.Index, chargedCount: m.deviceMandate.chargedCount}
+			statuses = append(statuses, &fedfencev1.DeviceStatus{GrantPosition: listed.Position, State: fedfencev1.DeviceState_DEVICE_STATE_READY})
 		}
+	}
+	// A client.Participant reports each new mandate once. Those of the setup count as reported before the run.
+	for chunk := range slices.Chunk(statuses, protocol.MaxReportedStatusCount) {
+		d.generator.deviceTasks.addTask(task{time: time.Now(), run: func() { _, _ = d.getAccount().linked.Patient.ReportDeviceStatus(ctx, d.key, chunk) }})
 	}
 	return err
 }

@@ -104,12 +104,7 @@ func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
 }
 
 func (p *participation) uploadUpdate(scheduled time.Time) {
-	upload, err := p.buildUpload()
-	if err != nil {
-		p.selection.Disconnect()
-		p.failRun(err)
-		return
-	}
+	upload := p.buildUpload()
 	p.simulatedDevice.chargeBudget(p.membership)
 	if resendTime := scheduled.Add(p.behavior.Duplicate.Delay); p.behavior.Duplicate.IsSent && p.activity.isAwakeAt(resendTime) {
 		p.deviceTasks.addTask(task{time: resendTime, run: func() {
@@ -121,8 +116,8 @@ func (p *participation) uploadUpdate(scheduled time.Time) {
 	p.sendUpload(upload, p.newUploadEvent(scheduled))
 }
 
-// buildUpload returns a signed upload that has the planned defect and no other.
-func (p *participation) buildUpload() (*protocol.Upload, error) {
+// buildUpload returns an upload that has no defect but the planned one.
+func (p *participation) buildUpload() *protocol.Upload {
 	payload := p.trained
 	if payload == nil {
 		parameterCount := int(p.selection.ParameterCount)
@@ -140,11 +135,17 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 		// In both encodings the first value becomes the smallest int16, whose magnitude alone exceeds the bound.
 		upload.Payload = append([]byte{0x00, 0x80, 1}, payload[min(3, len(payload)):]...)[:len(payload)]
 	}
-	err := p.simulatedDevice.device.SignUpload(upload)
-	if p.behavior.Defect == plan.DefectSignature {
-		upload.Signature[protocol.SignatureSize/2] ^= 1
+	return upload
+}
+
+// sendAsAnotherDevice authenticates upload with the wrong key: that of the connection, or else that of the signature.
+func (p *participation) sendAsAnotherDevice(ctx context.Context, upload *protocol.Upload, options ...client.CallOption) error {
+	p.selection.Disconnect()
+	key, err := protocol.GenerateKey(upload.Key.Algorithm())
+	if err != nil {
+		return err
 	}
-	return upload, err
+	return p.simulatedDevice.clients.devices.NewDevice(key).Upload(ctx, upload, options...)
 }
 
 // sendUpload gives the first attempt its full timeout, also after the round's
@@ -153,7 +154,11 @@ func (p *participation) sendUpload(upload *protocol.Upload, event *history.Uploa
 	ctx, cancel := context.WithCancel(p.activity.ctx)
 	defer cancel()
 	var closeTimer *time.Timer
-	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
+	send := p.selection.Upload
+	if p.behavior.Defect == plan.DefectSignature {
+		send = p.sendAsAnotherDevice
+	}
+	err := send(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
 		event.AppendAttempt(attempt, p.clock.ConvertToRunTime)
 		if attempt.Err != nil && closeTimer == nil {
 			closeTimer = time.AfterFunc(time.Until(p.getCloseTime()), cancel)

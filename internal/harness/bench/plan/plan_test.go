@@ -138,3 +138,13 @@ func TestLinksFollowTheirFractions(t *testing.T) {
 	}
 	require.InDeltaMapValues(t, map[*workload.Link]int{&w.DeviceBehavior.Links[0]: 6000, &w.DeviceBehavior.Links[1]: 1000, nil: 3000}, counts, 200)
 }
+
+func TestSitesHaveTheirFractionsOfThePatients(t *testing.T) {
+	p := &Plan{Workload: new(workload.Workload)}
+	p.Workload.Sites = []workload.Site{{Name: "north", PatientFraction: 0.8}, {Name: "empty"}, {Name: "south", PatientFraction: 0.2}}
+	counts := make(map[string]int)
+	for patient := range uint32(10_000) {
+		counts[p.DrawSiteName(patient)]++
+	}
+	require.InDeltaMapValues(t, map[string]int{"north": 8000, "south": 2000}, counts, 200)
+}

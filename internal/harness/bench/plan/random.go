@@ -15,6 +15,7 @@ const (
 	streamEventChoices
 	streamTrainingData
 	streamReadPhase
+	streamSite
 )
 
 // mixBits is the SplitMix64 output function.

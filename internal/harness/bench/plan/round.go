@@ -98,3 +98,14 @@ func (p *Plan) DrawLink(patient uint32) *workload.Link {
 	}
 	return nil
 }
+
+// DrawSiteName returns the patient's site, or "" if the workload has no sites.
+func (p *Plan) DrawSiteName(patient uint32) (name string) {
+	draw := p.newRandom(streamSite, uint64(patient)).Float64()
+	for _, site := range p.Workload.Sites {
+		if name, draw = site.Name, draw-site.PatientFraction; draw < 0 {
+			break
+		}
+	}
+	return name
+}

@@ -57,7 +57,8 @@ type loader struct {
 // enrolledPatient keeps the keys, each of which costs as much as a signature, for all of a patient's grants.
 type enrolledPatient struct {
 	Identity
-	deviceKey protocol.PublicKey
+	deviceKey   protocol.PublicKey
+	keyPosition uint64
 }
 
 // PrepareShard returns once all of the shard's initial grants are acknowledged.
@@ -84,6 +85,9 @@ func PrepareShard(ctx context.Context, run *config.Run, options Options) error {
 		if err != nil {
 			return fmt.Errorf("grant initial mandates: %w", err)
 		}
+		if err := l.addKeyPositions(ctx, batches); err != nil {
+			return err
+		}
 		return writeState(file, run, options.Shard, batches)
 	})
 }
@@ -93,7 +97,7 @@ func comparePatients(a, b *enrolledPatient) int { return bytes.Compare(a.ID[:], 
 func (l *loader) derivePatients() {
 	l.patients = make([]*enrolledPatient, l.plan.CountPatients())
 	l.plan.VisitPatients(func(localIndex int, patient uint32) {
-		l.patients[localIndex] = &enrolledPatient{DeriveIdentity(l.run, patient), DeriveDeviceKey(l.run, patient).PublicKey()}
+		l.patients[localIndex] = &enrolledPatient{Identity: DeriveIdentity(l.run, patient), deviceKey: DeriveDeviceKey(l.run, patient).PublicKey()}
 	})
 	l.patientsByID = slices.SortedFunc(slices.Values(l.patients), comparePatients)
 }
@@ -153,14 +157,29 @@ func (l *loader) runBatches(ctx context.Context, count int, send func(ctx contex
 
 func (l *loader) enrollPatients(ctx context.Context, batchIndex int) error {
 	var enrollments []*fedfencev1.Enroll
-	for _, patient := range l.patientsByID[batchIndex*batchSize : min((batchIndex+1)*batchSize, len(l.patients))] {
+	patients := l.patientsByID[batchIndex*batchSize : min((batchIndex+1)*batchSize, len(l.patients))]
+	for _, patient := range patients {
 		enrollments = append(enrollments, &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: patient.Key.PublicKey()})
 	}
 	outcomes, err := l.registrar.EnrollPatients(ctx, enrollments)
 	if err != nil {
 		return err
 	}
+	for i, outcome := range outcomes {
+		patients[i].keyPosition = outcome.GetReceipt().GetPosition()
+	}
 	return checkOutcomes(outcomes)
+}
+
+// addKeyPositions lets the generator sign the formats of cluster version 4, if the ledger applies them.
+func (l *loader) addKeyPositions(ctx context.Context, batches []*Batch) error {
+	info, err := l.registrar.GetClusterInfo(ctx)
+	if len(batches) > 0 && info.GetClusterVersion() >= protocol.ValidityClusterVersion {
+		for _, patient := range l.patients {
+			batches[0].KeyPositions = append(batches[0].KeyPositions, patient.keyPosition)
+		}
+	}
+	return err
 }
 
 func checkOutcomes(outcomes []*fedfencev1.WriteOutcome) error {
@@ -210,7 +229,7 @@ func (l *loader) grantBatch(ctx context.Context, batch *Batch) error {
 	for _, mandate := range batch.Mandates {
 		identity := l.getPatient(batch.Study, mandate.Member)
 		grant := identity.NewGrant(l.run.Cluster.ID, l.studies[study.Index], identity.deviceKey)
-		grant.Nonce = identity.ID // A repeated setup then repeats the same write.
+		grant.Nonce = identity.ID // A repeated setup then repeats the same write, so it has no validity either.
 		write, err := client.Sign(grant, identity.Key)
 		if err != nil {
 			return err

@@ -45,6 +45,8 @@ type Batch struct {
 	// Request has an interval of ledger time that contains each attempt.
 	Request  history.Request
 	Mandates []Mandate
+	// KeyPositions are those of all of the shard's patients, in index order. Only the first batch has them, from cluster version 4.
+	KeyPositions []uint64
 }
 
 // Mandate is an acknowledged initial grant.

@@ -22,6 +22,8 @@ import (
 const (
 	// ClipNorm is the bound on the norm of an update in every study.
 	ClipNorm = 1
+	// MaxStudyCallCount bounds the concurrent calls that start or pause studies. Each takes a round trip between sites.
+	MaxStudyCallCount = 32
 
 	defaultMinContributorCount = 20
 	studyPollInterval          = time.Second
@@ -78,11 +80,12 @@ func listStudies(ctx context.Context, researcher *client.Client, w *workload.Wor
 // Study is what patients know of a study that setup created.
 type Study struct {
 	ID        uint32
+	Name      string
 	TermsHash protocol.Hash
 }
 
 func newStudy(study *fedfencev1.Study) Study {
-	return Study{study.GetId(), client.ComputeStudyTermsHash(study)}
+	return Study{study.GetId(), study.GetName(), client.ComputeStudyTermsHash(study)}
 }
 
 // FindStudies returns the studies that setup created, by workload.Study.Index.

@@ -1,6 +1,8 @@
 // Package objectstore keeps segments and models in an S3-compatible bucket, encrypted, as CLUSTER_ID/SHA256.
 // It trusts no answer of the server: it verifies what it reads, and reads back what it writes.
 // Replicas need only the permissions to get and to put objects.
+//
+// Below that Store is a Backend, which the log archive and backups use too.
 package objectstore
 
 import (
@@ -11,12 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/url"
 	"time"
-
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -37,8 +34,8 @@ const (
 	FullReadInterval = 30 * 24 * time.Hour
 	defaultLocalDays = 30
 	transferTimeout  = 2 * time.Minute
-	// maxObjectBytes exceeds the largest model and the largest segment.
-	maxObjectBytes = 1 << 30
+	// MaxObjectBytes exceeds the largest model and the largest segment.
+	MaxObjectBytes = 1 << 30
 )
 
 // PlanScrub returns how many of objectCount objects a pass checks, and the resulting time between two
@@ -54,11 +51,11 @@ func PlanScrub(objectCount int, passInterval time.Duration) (checkCount int, che
 type Settings struct {
 	FormatVersion int `json:"format_version"`
 	// Endpoint is https://HOST[:PORT], or an http URL with a loopback address.
-	Endpoint        string `json:"endpoint"`
+	Endpoint        string `json:"endpoint,omitempty"`
 	Region          string `json:"region,omitempty"`
-	Bucket          string `json:"bucket"`
-	AccessKeyID     string `json:"access_key_id"`
-	SecretAccessKey string `json:"secret_access_key"`
+	Bucket          string `json:"bucket,omitempty"`
+	AccessKeyID     string `json:"access_key_id,omitempty"`
+	SecretAccessKey string `json:"secret_access_key,omitempty"`
 	// LocalDays is the age up to which history also stays on the replicas' disks.
 	LocalDays *uint16 `json:"local_days,omitempty"`
 }
@@ -82,8 +79,7 @@ type Store interface {
 }
 
 type bucket struct {
-	Settings
-	client                     *minio.Client
+	*bucketBackend
 	prefix                     string
 	listKeys                   func() []*fedfencev1.ArchiveKey
 	failedWrites, corruptReads backoffs
@@ -93,31 +89,18 @@ type bucket struct {
 // listKeys returns all keys, oldest first. The last one encrypts.
 func LoadStore(settingsPath string, cluster protocol.ClusterID, listKeys func() []*fedfencev1.ArchiveKey) (Store, error) {
 	b := &bucket{prefix: hex.EncodeToString(cluster[:]) + "/", listKeys: listKeys}
-	err := jsonfile.ReadValue(settingsPath, SettingsFormatVersion, &b.Settings)
+	var settings Settings
+	err := jsonfile.ReadValue(settingsPath, SettingsFormatVersion, &settings)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	b.LocalDays = cmp.Or(b.LocalDays, new(uint16(defaultLocalDays)))
-	if b.client, err = b.newClient(); err != nil {
+	settings.LocalDays = cmp.Or(settings.LocalDays, new(uint16(defaultLocalDays)))
+	if b.bucketBackend, err = newBucketBackend(settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", settingsPath, err)
 	}
 	return b, nil
-}
-
-func (s Settings) newClient() (*minio.Client, error) {
-	endpoint, err := url.Parse(s.Endpoint)
-	if err != nil || len(endpoint.Path) > 1 || (endpoint.Scheme != "https" && (endpoint.Scheme != "http" || !net.ParseIP(endpoint.Hostname()).IsLoopback())) {
-		return nil, fmt.Errorf("endpoint is %q, expected https://HOST[:PORT], or http with a loopback address", s.Endpoint)
-	}
-	if s.Bucket == "" || s.AccessKeyID == "" || s.SecretAccessKey == "" {
-		return nil, errors.New("bucket, access_key_id and secret_access_key are required")
-	}
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s.AccessKeyID, s.SecretAccessKey, ""), Secure: endpoint.Scheme == "https", Region: s.Region,
-		MaxRetries: 1, // The callers retry, and may have another source.
-	})
 }
 
 func (b *bucket) GetID() string {

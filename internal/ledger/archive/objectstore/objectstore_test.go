@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -33,6 +35,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 }
 
 func TestObjectsAreEncryptedVerifiedAndReplaced(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	bucket := objectstoretest.StartSeaweedFS(t)
 	oldKey, newKey := &fedfencev1.ArchiveKey{Key: make([]byte, 32)}, &fedfencev1.ArchiveKey{Key: bytes.Repeat([]byte{1}, 32)}
 	openStore := func(keys ...*fedfencev1.ArchiveKey) objectstore.Store {
@@ -81,15 +84,18 @@ func TestObjectsAreEncryptedVerifiedAndReplaced(t *testing.T) {
 	requireContent(store, objectstore.ErrArchived)
 	require.ErrorIs(t, store.WriteObject(t.Context(), hash, readContent), objectstore.ErrArchived)
 
-	bucket.ErrorCodes.Store(name, "NoSuchBucket")
-	requireContent(store, fs.ErrNotExist)
-
-	// Neither a missing permission nor a wrong secret passes for a lost object.
+	// No answer about the endpoint, the bucket, a permission or the secret passes for a lost object.
 	requireNoLoss := func() {
 		_, err := openStore(oldKey).ReadObject(t.Context(), hash)
 		require.Error(t, err)
 		require.NotErrorIs(t, err, fs.ErrNotExist)
 	}
+	bucket.ProxyStatus.Store(http.StatusNotFound)
+	requireNoLoss()
+	requireContent(store, objectstore.ErrUnreachable)
+	bucket.ProxyStatus.Store(0)
+	bucket.ErrorCodes.Store(name, "NoSuchBucket")
+	requireNoLoss()
 	bucket.ErrorCodes.Store(name, "AccessDenied")
 	bucket.ErrorCodes.Store(fmt.Sprintf("%032x/permission-probe", 0), "AccessDenied")
 	requireNoLoss()

@@ -1,16 +1,13 @@
 package objectstore
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -19,49 +16,12 @@ import (
 // probeName is that of an object that holds only encryptedHeader.
 const probeName = "permission-probe"
 
-// describeError does not wrap err, because callers would take its timeout for their own.
-func (b *bucket) describeError(operation, name string, err error) error {
-	message := fmt.Sprintf("%s object %s in bucket %s: %v", operation, b.prefix+name, b.Bucket, err)
-	switch response := minio.ToErrorResponse(err); {
-	case response.StatusCode == 0:
-		return fmt.Errorf("%s: %w", message, ErrUnreachable)
-	case response.Code == minio.InvalidObjectState:
-		return fmt.Errorf("%s: %w", message, ErrArchived)
-	}
-	return errors.New(message)
-}
-
-func (b *bucket) getBytes(ctx context.Context, name string, maxSizeBytes int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	var options minio.GetObjectOptions
-	if maxSizeBytes < maxObjectBytes {
-		_ = options.SetRange(0, maxSizeBytes-1) // It fails only for a negative range.
-	}
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.Bucket, b.prefix+name, options)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, maxSizeBytes))
-}
-
-func (b *bucket) putBytes(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	if _, err := b.client.PutObject(ctx, b.Bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options); err != nil {
-		return b.describeError("write", name, err)
-	}
-	return nil
-}
-
 // hasReadPermission tells the two causes of AccessDenied apart: AWS also gives
 // that answer for an absent key, to a caller that may not list the bucket.
 func (b *bucket) hasReadPermission(ctx context.Context) bool {
-	_, err := b.getBytes(ctx, probeName, maxObjectBytes)
-	if err != nil && b.putBytes(ctx, probeName, []byte(encryptedHeader)) == nil {
-		_, err = b.getBytes(ctx, probeName, maxObjectBytes)
+	_, err := b.getBytes(ctx, b.prefix+probeName, MaxObjectBytes)
+	if err != nil && b.PutObject(ctx, b.prefix+probeName, []byte(encryptedHeader)) == nil {
+		_, err = b.getBytes(ctx, b.prefix+probeName, MaxObjectBytes)
 	}
 	return err == nil
 }
@@ -71,12 +31,12 @@ func (b *bucket) newAbsenceError(hash [sha256.Size]byte) error {
 }
 
 func (b *bucket) readPrefix(ctx context.Context, hash [sha256.Size]byte, maxSizeBytes int64) ([]byte, error) {
-	name := hex.EncodeToString(hash[:])
+	name := b.prefix + hex.EncodeToString(hash[:])
 	data, err := b.getBytes(ctx, name, maxSizeBytes)
 	switch code := minio.ToErrorResponse(err).Code; {
 	case err == nil:
 		return data, nil
-	case code == minio.NoSuchKey, code == minio.NoSuchBucket, code == minio.InvalidRange, code == minio.AccessDenied && b.hasReadPermission(ctx):
+	case code == minio.NoSuchKey, code == minio.InvalidRange, code == minio.AccessDenied && b.hasReadPermission(ctx):
 		return nil, b.newAbsenceError(hash)
 	}
 	return nil, b.describeError("read", name, err)
@@ -86,7 +46,7 @@ func (b *bucket) readContent(ctx context.Context, hash [sha256.Size]byte) (conte
 	if err := b.corruptReads.getRecentError(hash); err != nil {
 		return nil, false, err
 	}
-	object, err := b.readPrefix(ctx, hash, maxObjectBytes)
+	object, err := b.readPrefix(ctx, hash, MaxObjectBytes)
 	if err != nil {
 		return nil, false, err
 	}
@@ -134,7 +94,7 @@ func (b *bucket) ensureObject(ctx context.Context, hash [sha256.Size]byte, readC
 		data, err = b.encryptObject(hash, data)
 	}
 	if err == nil {
-		err = b.putBytes(ctx, hex.EncodeToString(hash[:]), data)
+		err = b.PutObject(ctx, b.prefix+hex.EncodeToString(hash[:]), data)
 	}
 	if err != nil {
 		return err
@@ -148,13 +108,11 @@ func (b *bucket) ensureObject(ctx context.Context, hash [sha256.Size]byte, readC
 }
 
 func (b *bucket) ListObjects(ctx context.Context) (hashes [][sha256.Size]byte, err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.Bucket, minio.ListObjectsOptions{Prefix: b.prefix}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list bucket %s: %w", b.Bucket, object.Err)
-		}
-		if hash, _ := hex.DecodeString(strings.TrimPrefix(object.Key, b.prefix)); len(hash) == sha256.Size {
+	keys, err := b.listObjectKeys(ctx, minio.ListObjectsOptions{Prefix: b.prefix})
+	for _, key := range keys {
+		if hash, _ := hex.DecodeString(key); len(hash) == sha256.Size {
 			hashes = append(hashes, [sha256.Size]byte(hash))
 		}
 	}
-	return hashes, context.Cause(ctx)
+	return hashes, err
 }

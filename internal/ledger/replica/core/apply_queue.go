@@ -29,12 +29,13 @@ type applyQueue struct {
 type apply struct {
 	task     ApplyTask
 	messages []*raftpb.Message
+	queuedAt time.Duration
 }
 
 // queueSnapshotRestore runs only after the log names the snapshot, so that a
 // restart can finish the restore.
 func (c *Core) queueSnapshotRestore(snapshot *peerv1.EntryID) {
-	c.applies.queue = append(c.applies.queue, &apply{task: ApplyTask{Snapshot: snapshot}})
+	c.applies.queue = append(c.applies.queue, &apply{task: ApplyTask{Snapshot: snapshot}, queuedAt: c.now})
 }
 
 func (c *Core) queueCommittedEntries(message *raftpb.Message) {
@@ -47,11 +48,19 @@ func (c *Core) queueCommittedEntries(message *raftpb.Message) {
 	applies := &c.applies
 	count := len(applies.queue)
 	if count == 0 || count == 1 && applies.started || applies.queue[count-1].task.Snapshot != nil {
-		applies.queue = append(applies.queue, new(apply))
+		applies.queue = append(applies.queue, &apply{queuedAt: c.now})
 	}
 	last := applies.queue[len(applies.queue)-1]
 	last.task.Entries = append(last.task.Entries, entries...)
 	last.messages = append(last.messages, message.GetResponses()...)
+}
+
+// GetApplyQueueTime returns the monotonic time since which the oldest unapplied entry has been committed, or 0 without one.
+func (c *Core) GetApplyQueueTime() time.Duration {
+	if len(c.applies.queue) == 0 {
+		return 0
+	}
+	return c.applies.queue[0].queuedAt
 }
 
 func (c *Core) startApply() {

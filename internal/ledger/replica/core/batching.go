@@ -11,20 +11,16 @@ import (
 )
 
 const (
-	// Entries are applied in the order of the log, so priority ends where a proposal enters it.
-	// The leader therefore keeps only enough there for a replication and an apply to overlap.
-	maxBatchCost        = 512
-	maxUnappliedCost    = 1024
-	maxUnappliedBatches = 64
-	// An entry costs each member an fsync and two messages whatever its size, so small
-	// batches are at least batchInterval apart. That applies only for concurrencyTimeout
+	maxBatchCost = 512
+	// An entry costs each member an fsync and two messages whatever its size, so a small
+	// batch starts batchInterval after its first proposal. That applies only for concurrencyTimeout
 	// after proposals overlapped: a sequential writer has nothing to share an entry with.
-	batchInterval      = 8 * time.Millisecond
+	batchInterval      = 12 * time.Millisecond
 	concurrencyTimeout = 100 * time.Millisecond
 	// Every member pays for an entry, so the size of a small batch grows with their number.
 	unpacedBytesPerMember = 1536
 	// At this rate of batches, followers learn of a commit with the next batch.
-	busyInterval = 20 * time.Millisecond
+	busyInterval = TickInterval
 )
 
 // batching is a leader's group commit. Proposals move from queue, perhaps through a hold, to batches.
@@ -34,19 +30,25 @@ type batching struct {
 	released      []leaderRequest
 	batches       []proposedBatch
 	unappliedCost int
+	// replicatingLimit bounds unappliedCost while revocations wait. It is 0 until the log has been full.
+	replicatingLimit int
 	// The counts tell a hold when all earlier proposals are applied.
 	proposedCount, appliedCount uint64
 	// isBusy is set if the last two batches were less than busyInterval apart, and no round waits for the last.
 	isBusy     bool
 	proposedAt time.Duration
+	// dueAt is batchInterval after queue last ceased to be empty.
+	dueAt time.Duration
 	// Batches are paced until concurrentUntil.
 	concurrentUntil time.Duration
 }
 
 type proposedBatch struct {
-	index    uint64
-	cost     int
-	requests []leaderRequest
+	index      uint64
+	proposedAt time.Duration
+	// logCost is cost plus that of the earlier batches that were unapplied at proposedAt.
+	cost, logCost int
+	requests      []leaderRequest
 }
 
 func (b *batching) hasProposals() bool {
@@ -58,13 +60,16 @@ func (c *Core) queueProposal(request leaderRequest) {
 	if b.hasProposals() || len(b.batches) > 0 {
 		b.concurrentUntil = c.now + concurrencyTimeout
 	}
+	if !b.hasProposals() {
+		b.dueAt = c.now + batchInterval
+	}
 	b.queue.pushRequest(request)
 }
 
 // isPacing reports whether proposals wait only for batchInterval to pass.
 func (c *Core) isPacing() bool {
 	b := &c.leadership.batching
-	return b.hasProposals() && c.now < min(b.proposedAt+batchInterval, b.concurrentUntil) &&
+	return b.hasProposals() && c.now < min(b.dueAt, b.concurrentUntil) &&
 		b.queue.sizeBytes < unpacedBytesPerMember*len(c.membership.members) && len(b.queue.classes[priorityRound].requests) == 0
 }
 
@@ -74,12 +79,11 @@ func (c *Core) isPacing() bool {
 // knows that it is a voter before its copy of a batch counts, which evaluateColdStart relies on.
 func (c *Core) isBatchDue() bool {
 	b := &c.leadership.batching
-	isFull := b.unappliedCost >= maxUnappliedCost || len(b.batches) >= maxUnappliedBatches
-	if !b.hasProposals() || c.writes.inFlight != nil || isFull || c.isMembershipChanging() {
+	if !b.hasProposals() || c.writes.inFlight != nil || c.isLogFull() || c.isMembershipChanging() {
 		return false
 	}
 	if c.isPacing() {
-		c.requestDeadline(b.proposedAt + batchInterval)
+		c.requestDeadline(b.dueAt)
 		return false
 	}
 	// Raft refuses proposals during a leadership transfer.
@@ -92,7 +96,7 @@ func (c *Core) proposeBatch() {
 		return
 	}
 	b := &c.leadership.batching
-	batch, proposed := new(peerv1.Batch), proposedBatch{index: c.log.getLastEntry().Index + 1}
+	batch, proposed := new(peerv1.Batch), proposedBatch{index: c.log.getLastEntry().Index + 1, proposedAt: c.now}
 	for b.hasProposals() && proposed.cost < maxBatchCost {
 		var request leaderRequest
 		if len(b.released) > 0 {
@@ -110,9 +114,12 @@ func (c *Core) proposeBatch() {
 		batch.TimeMs = timeMs
 	}
 	requireNoError(c.node.Propose(mustMarshalMessage(batch)))
-	b.batches, b.unappliedCost = append(b.batches, proposed), b.unappliedCost+proposed.cost
+	proposed.logCost = b.unappliedCost + proposed.cost
+	b.batches, b.unappliedCost = append(b.batches, proposed), proposed.logCost
 	b.proposedCount += uint64(len(proposed.requests))
-	hasRoundCommand := slices.ContainsFunc(proposed.requests, func(request leaderRequest) bool { return getPriority(request.Request) == priorityRound })
+	hasRoundCommand := slices.ContainsFunc(proposed.requests, func(request leaderRequest) bool {
+		return getPriority(request.Request) == priorityRound && len(request.GetProposal().GetCommands()) > 0
+	})
 	b.isBusy, b.proposedAt = c.now-b.proposedAt < busyInterval && !hasRoundCommand, c.now
 }
 
@@ -124,6 +131,7 @@ func (c *Core) answerBatch(index uint64, results []*v1.Result) {
 	}
 	applied := popFirst(&b.batches)
 	b.unappliedCost -= applied.cost
+	b.updateReplicatingLimit(applied, c.now)
 	b.appliedCount += uint64(len(applied.requests))
 	for _, request := range applied.requests {
 		count := len(request.GetProposal().GetCommands())

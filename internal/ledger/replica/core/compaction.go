@@ -9,7 +9,7 @@ import (
 
 // The unflushed entries, their memtable and the retained log are all in memory.
 // While no member lags, their sizes follow the population, as the rate of writes
-// does, and not the length of the history. See journal/growth.md.
+// does, and not the length of the history. See journal/measurements/growth.md.
 const (
 	minFlushIntervalBytes        = 512 << 10
 	flushIntervalBytesPerPatient = 64

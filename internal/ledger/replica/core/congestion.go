@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -40,6 +41,8 @@ type delayEstimator struct {
 	baseRoundTrip, latest, peak time.Duration
 	sampledAt                   time.Duration
 	hasNewSample                bool
+	// recent includes a standing queue, and so also a route that has lengthened. It is for the operator.
+	recent timeutil.RecentMinimum
 }
 
 // addSample starts from the peer's estimate of the base round trip, if it has one, because a replica may start on a congested link.
@@ -48,6 +51,7 @@ func (e *delayEstimator) addSample(roundTrip, peerBaseRoundTrip, now time.Durati
 		e.baseRoundTrip = cmp.Or(peerBaseRoundTrip, roundTrip)
 	}
 	e.baseRoundTrip = min(e.baseRoundTrip+baseRoundTripDrift, roundTrip)
+	e.recent.AddSample(max(roundTrip, 1), time.Time{}.Add(now))
 	e.latest, e.sampledAt, e.hasNewSample = roundTrip-e.baseRoundTrip, now, true
 }
 

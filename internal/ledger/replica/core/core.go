@@ -39,6 +39,7 @@ type StateReader interface {
 // Config configures a Core.
 type Config struct {
 	Address string
+	Site    string
 	// Seeds are the replicas that an empty disk asks for the membership. A silent member is probed at its seed address too.
 	Seeds []*v1.Member
 	// KnownMemberNames come from outside the data directory, whose membership may be that of an older copy.
@@ -150,11 +151,14 @@ type Core struct {
 
 	peers      []*peer
 	congestion Congestion
+	placement  placement
 	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
 	clock    ledgerClock
 	roots    rootCheck
 	requests requestTable
 	output   Output
+
+	archivedPosition uint64
 }
 
 // New returns the core of a replica that has just started. The ledger must have
@@ -221,6 +225,7 @@ func (c *Core) AdvanceTick() {
 	if c.node != nil {
 		c.tickRaft()
 	}
+	c.tickPlacement()
 	c.retryRequests(false)
 	c.tickRoots()
 	c.tickPeers()
@@ -248,6 +253,7 @@ func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	if !isCurrent {
 		return
 	}
+	c.archivedPosition = max(c.archivedPosition, envelope.ArchivedPosition)
 	if envelope.LogSuffix != nil {
 		c.appendLogSuffix(envelope.LogSuffix)
 	}
@@ -319,6 +325,7 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 			status.DivergedMembers = append(status.DivergedMembers, p.name)
 		}
 	}
+	c.describePlacement(status)
 	return status
 }
 

@@ -9,10 +9,10 @@ import (
 
 // A message wakes threads on two machines, and an append also causes an fsync. Both cost far
 // more than their content. So a Raft message for which no client waits is deferred, and
-// leaves with a later one or at the next tick. See journal/group-commit.md.
+// leaves with a later one or at the next tick. See journal/decisions/group-commit.md.
 const (
 	// maxDeferral bounds how far a follower outside the quorum, and its consent stream, lag a busy leader.
-	maxDeferral      = 20 * time.Millisecond
+	maxDeferral      = TickInterval
 	maxDeferredBytes = 16 << 10
 )
 

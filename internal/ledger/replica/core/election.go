@@ -22,6 +22,8 @@ type election struct {
 	uncountedTicks int
 	// Elections that this replica started since it last had a leader.
 	attemptCount int
+	// hasCampaigned is set from the first timeout until the next leader.
+	hasCampaigned bool
 }
 
 func (c *Core) resetElectionTimer(minTicks int) {
@@ -46,7 +48,7 @@ func (c *Core) getMaxRoundTripTicks() (ticks int) {
 }
 
 func (c *Core) observeLeader() {
-	c.election.silentTicks, c.election.attemptCount = 0, 0
+	c.election.silentTicks, c.election.attemptCount, c.election.hasCampaigned = 0, 0, false
 	c.resetElectionTimer(minElectionTicks)
 }
 
@@ -66,6 +68,7 @@ func (c *Core) tickRaft() {
 		c.storeLedgerTime()
 		// No response reaches a new leader within the first round trip.
 		c.tickHeartbeats(advancesTimeouts && c.now-c.leadership.startedAt >= time.Duration(c.getMaxRoundTripTicks())*TickInterval)
+		c.tickRepeatedTransfer()
 		c.transferForClock()
 		return
 	}
@@ -82,9 +85,10 @@ func (c *Core) tickRaft() {
 		return
 	}
 	c.election.remainingTicks--
-	if c.election.remainingTicks > 0 {
+	if c.election.remainingTicks > 0 || !c.election.hasCampaigned && -c.election.remainingTicks < c.getPlacementDelayTicks() {
 		return
 	}
+	c.election.hasCampaigned = true
 	c.resetElectionTimer(minPreVoteRetryTicks)
 	if c.describeLocalMember().Voter && !isBefore(c.log.getLastEntry(), c.recovery.minCandidateEntry) {
 		requireNoError(c.node.Campaign())

@@ -8,7 +8,7 @@ import (
 )
 
 // forwardInterval is the least time between a gateway's small messages of requests. Without it,
-// each write of a storm is a packet of its own, and a wakeup of the leader. See journal/storm-storage.md.
+// each write of a storm is a packet of its own, and a wakeup of the leader. See journal/decisions/storm-storage.md.
 const forwardInterval = 3 * time.Millisecond
 
 // forwarding holds the requests that wait to share a message to the leader.

@@ -54,3 +54,15 @@ func TestPacedBatchGrowsWithMemberCount(t *testing.T) {
 		require.Equal(t, expected, c.isPacing(), "%d members", memberCount)
 	}
 }
+
+func TestPacedBatchStartsAnIntervalAfterItsFirstProposal(t *testing.T) {
+	c := &Core{now: time.Second, leadership: new(leadership)}
+	c.membership.members = make([]*v1.Member, 3)
+	for range 2 {
+		c.queueProposal(leaderRequest{Request: newSizedProposal(peerv1.Priority_PRIORITY_REVOCATION, 150)})
+		c.now += batchInterval/2 - 1
+	}
+	require.True(t, c.isPacing())
+	c.now += 2
+	require.False(t, c.isPacing())
+}

@@ -45,10 +45,10 @@ type leadership struct {
 
 	// transferCounts has the transfers that were started to each Raft ID.
 	transferCounts map[uint64]int
-	// clockTransferTime is the start of the last transfer of transferForClock, or 0.
-	clockTransferTime time.Duration
-	// clockSuccessorID is the Raft ID of that transfer's successor, and 0 after its timeout.
-	clockSuccessorID uint64
+	// repeatedTransferDeadline is that of the last startRepeatedTransfer, or 0.
+	repeatedTransferDeadline time.Duration
+	// repeatedSuccessorID is the Raft ID of that transfer's successor, and 0 after its timeout.
+	repeatedSuccessorID uint64
 
 	// replicationTicks is how long the fastest follower took to store the entry at lastIndex.
 	lastIndex        uint64

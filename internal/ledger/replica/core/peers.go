@@ -87,6 +87,12 @@ func (c *Core) getFreshStatus(p *peer) *peerv1.Probe {
 	return p.status
 }
 
+// HasLeaderRoundTrip reports whether this replica leads, or the leader has echoed one of its probes within statusTimeout.
+// Knowing a leader is not enough, because heartbeats also arrive over a slow or one-way path.
+func (c *Core) HasLeaderRoundTrip() bool {
+	return c.leadership != nil || c.getFreshStatus(c.findPeer(c.requests.leader.name)) != nil
+}
+
 func (c *Core) tickPeers() {
 	if !c.IsServing() {
 		c.sendProbes()

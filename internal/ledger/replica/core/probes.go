@@ -54,6 +54,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		KnownPosition:     c.recovery.knownPosition,
 		MembershipEntry:   c.latestMembership.entry,
 	}
+	c.fillPlacement(probe)
 	if c.node == nil || c.findLeader().name == "" {
 		probe.MaxPosition = c.computeMaxPosition()
 	}

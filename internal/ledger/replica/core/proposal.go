@@ -46,7 +46,9 @@ func NewProposal(state *statemachine.Ledger, commands []*v1.Command) (*peerv1.Re
 		proposal.Priority = peerv1.Priority_PRIORITY_REVOCATION
 	case slices.ContainsFunc(commands, statemachine.IsStudyCall):
 		proposal.Priority = peerv1.Priority_PRIORITY_STUDY
-	case slices.ContainsFunc(commands, func(command *v1.Command) bool { return command.GetRejectGrant() != nil }):
+	case slices.ContainsFunc(commands, func(command *v1.Command) bool {
+		return command.GetRejectGrant() != nil || command.GetStoreDeviceReports() != nil
+	}):
 		proposal.Priority = peerv1.Priority_PRIORITY_BULK
 	case len(proposal.PatientIds) == 0:
 		proposal.Priority = priorityRound

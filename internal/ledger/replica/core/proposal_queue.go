@@ -1,8 +1,21 @@
 package core
 
+import (
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+)
+
 // strides is the virtual time that one unit of cost takes in each class. While all classes
-// wait, rounds go first, and the others share the rest in the ratio 32 : 8 : 2 : 1.
-var strides = [priorityCount]uint64{1, 1 << 10, 1 << 12, 1 << 14, 1 << 15}
+// wait, rounds go first, and the others share the rest by their weights.
+var strides = [priorityCount]uint64{
+	priorityRound:                       1,
+	peerv1.Priority_PRIORITY_REVOCATION: computeStride(admission.Revocation),
+	peerv1.Priority_PRIORITY_CONSENT:    computeStride(admission.ConsentWrite),
+	peerv1.Priority_PRIORITY_BULK:       computeStride(admission.Bulk),
+	peerv1.Priority_PRIORITY_STUDY:      computeStride(admission.Bulk),
+}
+
+func computeStride(class admission.Class) uint64 { return uint64(1 << 15 / class.GetWeight()) }
 
 // proposalQueue holds the proposals that a leader has not yet put in its log. It is a
 // start-time fair queue: each class keeps a minimum share, and is first in, first out.

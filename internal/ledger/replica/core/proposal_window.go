@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
 
 const (
 	// maxWindowCost is about twice the leader's maxUnappliedCost, so that one replica can keep it busy.
@@ -8,13 +12,15 @@ const (
 	// maxTotalWindowCost is divided among the members. A queue at the leader that outlasted
 	// the clients' delay before a second attempt would commit every write twice.
 	maxTotalWindowCost = 3 * maxWindowCost
+	// backlogStallTimeout without an answer means that the proposals wait for a majority, and not for cores.
+	backlogStallTimeout = time.Second
 )
 
 // proposalWindow bounds the proposals of one class that this replica has sent and the leader has not
 // answered. A backlog therefore stays at the replica that took the requests: there it delays no
 // heartbeat and no other class, is never resent, and costs nothing if its client has gone.
 type proposalWindow struct {
-	usedCost int
+	usedCost, proposalCount int
 	// waitingIDs may include requests that have been canceled.
 	waitingIDs []uint64
 	// The highest ID that the leader has answered, and the time of its last answer.
@@ -32,15 +38,35 @@ func (c *Core) fillWindows() {
 			if request := c.requests.waiting[id]; request != nil {
 				delete(c.requests.waiting, id)
 				window.usedCost += getProposalCost(request)
+				window.proposalCount++
 				c.startRequest(request, window)
 			}
 		}
 	}
 }
 
+// CountBacklog returns the number of proposals that further handshakes would only delay, or 0 while the leader answers none.
+// A voter counts all, because its cores are on the path of every commit. A gateway counts those that wait for a window:
+// at a higher commit latency it needs more within it for the same throughput. See journal/bugs/overdue-writes-flood-voters.md.
+func (c *Core) CountBacklog() int {
+	count, isLeaderAnswering := len(c.requests.waiting), false
+	for i := range c.requests.windows {
+		window := &c.requests.windows[i]
+		isLeaderAnswering = isLeaderAnswering || window.answeredID > 0 && c.now-window.answeredAt < backlogStallTimeout
+		if !protocol.IsGateway(c.name) {
+			count += window.proposalCount
+		}
+	}
+	if !isLeaderAnswering {
+		return 0
+	}
+	return count
+}
+
 func (p *pendingRequest) leaveWindow() {
 	if p.window != nil {
 		p.window.usedCost -= getProposalCost(p.request)
+		p.window.proposalCount--
 		p.window = nil
 	}
 }

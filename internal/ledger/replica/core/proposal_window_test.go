@@ -21,3 +21,30 @@ func TestMembersDivideTheProposalWindows(t *testing.T) {
 		require.Equal(t, expectedSentCount, len(c.requests.pending), "%d members", memberCount)
 	}
 }
+
+func TestBacklogCountsOnlyWhileTheLeaderAnswersAndExcludesAGatewaysWindow(t *testing.T) {
+	for name, expectedWindowCount := range map[string]int{"gateway-0": 0, "ledger-0": maxWindowCost} {
+		c := &Core{name: name, requests: requestTable{pending: map[uint64]*pendingRequest{}, waiting: map[uint64]*peerv1.Request{}}}
+		for range maxWindowCost + 100 {
+			c.SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: &peerv1.Proposal{Priority: peerv1.Priority_PRIORITY_REVOCATION}}})
+		}
+		c.fillWindows()
+		var answeredID uint64
+		answerProposals := func(count int) {
+			for range count {
+				answeredID++
+				c.receiveResponse(&peerv1.Response{Id: answeredID})
+				c.fillWindows()
+			}
+		}
+		require.Zero(t, c.CountBacklog(), "an outage leaves the cores to handshakes")
+		answerProposals(1)
+		require.Equal(t, expectedWindowCount+99, c.CountBacklog(), name)
+		c.now += backlogStallTimeout
+		require.Zero(t, c.CountBacklog(), "the majority is lost again")
+		answerProposals(99)
+		require.Equal(t, expectedWindowCount, c.CountBacklog(), name)
+		answerProposals(maxWindowCost)
+		require.Zero(t, c.CountBacklog(), name)
+	}
+}

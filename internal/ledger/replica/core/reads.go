@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,12 +24,19 @@ const nameTimeout = time.Second
 // round has begun, since that round may predate a write that the read must see.
 type reads struct {
 	waiting []leaderRequest
-	// The batch in its quorum round, identified by batchNumber within the term.
-	confirming  []leaderRequest
+	// The batches in their quorum rounds, oldest first.
+	confirming []confirmingReads
+	// batchNumber is that of the last batch in this term, which began at startedAt.
 	batchNumber uint64
+	startedAt   time.Duration
 	confirmed   []confirmedReads
 	// Sorted by name.
 	aggregators []aggregatorPresence
+}
+
+type confirmingReads struct {
+	context  string
+	requests []leaderRequest
 }
 
 type confirmedReads struct {
@@ -60,58 +68,79 @@ func (l *leadership) getReadContext() string {
 }
 
 func (c *Core) confirmReads(state raft.ReadState) {
-	if l := c.leadership; l != nil && string(state.RequestCtx) == l.getReadContext() {
-		l.reads.confirmed = append(l.reads.confirmed, confirmedReads{index: state.Index, requests: l.reads.confirming})
-		l.reads.confirming = nil
+	if c.leadership == nil {
+		return
+	}
+	// A round also confirms those that began before it.
+	r := &c.leadership.reads
+	for range 1 + slices.IndexFunc(r.confirming, func(batch confirmingReads) bool { return batch.context == string(state.RequestCtx) }) {
+		r.confirmed = append(r.confirmed, confirmedReads{index: state.Index, requests: popFirst(&r.confirming).requests})
 	}
 }
 
-// restartConfirmation gives the batch a new quorum round. Raft ends a round only
+// restartConfirmation gives the batches a new quorum round. Raft ends a round only
 // at a peer's response, which never arrives once the last peer is removed.
 func (r *reads) restartConfirmation() {
-	r.waiting, r.confirming = append(r.confirming, r.waiting...), nil
+	for len(r.confirming) > 0 {
+		r.waiting = append(r.waiting, popFirst(&r.confirming).requests...)
+	}
 }
 
 func (c *Core) advanceReads() {
 	r := &c.leadership.reads
 	for len(r.confirmed) > 0 && r.confirmed[0].index <= c.applies.appliedIndex {
+		listPresences := sync.OnceValue(c.listPresences)
 		for _, request := range r.confirmed[0].requests {
 			response := &peerv1.Response{ReadIndex: r.confirmed[0].index}
 			if request.GetHeartbeat() != nil {
-				response.Heartbeat = c.newHeartbeatResponse()
+				response.Heartbeat = c.newHeartbeatResponse(listPresences())
 			}
 			c.sendResponse(request, response)
 		}
 		r.confirmed = r.confirmed[1:]
 	}
-	if len(r.confirming) > 0 || len(r.waiting) == 0 {
+	if len(r.waiting) == 0 || len(r.confirming) == maxUnappliedBatches {
+		return
+	}
+	// Rounds overlap only between distant replicas, where a read would otherwise wait for two round trips.
+	if dueTime := r.startedAt + batchInterval; len(r.confirming) > 0 && c.now < dueTime {
+		c.requestDeadline(dueTime)
 		return
 	}
 	if b := &c.leadership.batching; c.isPacing() {
 		// The round shares the envelopes of the next entry.
-		c.requestDeadline(b.proposedAt + batchInterval)
+		c.requestDeadline(b.dueAt)
 		return
 	}
 	// Raft repeats the round with every heartbeat until it succeeds or the term ends.
-	r.confirming, r.waiting = r.waiting, nil
 	r.batchNumber++
-	c.node.ReadIndex([]byte(c.leadership.getReadContext()))
+	batch := confirmingReads{c.leadership.getReadContext(), r.waiting}
+	r.confirming, r.waiting, r.startedAt = append(r.confirming, batch), nil, c.now
+	c.node.ReadIndex([]byte(batch.context))
 }
 
-func (c *Core) newHeartbeatResponse() *v1.HeartbeatResponse {
-	state, r := c.config.Ledger.GetState(), &c.leadership.reads
+func (c *Core) newHeartbeatResponse(presences []*v1.AggregatorPresence) *v1.HeartbeatResponse {
+	state := c.config.Ledger.GetState()
 	response := &v1.HeartbeatResponse{
+		Aggregators:    presences,
 		Position:       state.Position,
 		LeaderTenureMs: uint64((c.now - c.leadership.startedAt).Milliseconds()),
 		Leader:         c.name,
-		Members:        state.Membership.GetMembers(),
+		ClusterVersion: state.ClusterVersion,
+		Members:        c.describeSites(state.Membership.GetMembers()),
 	}
 	response.TimeMs, response.ClockConfirmed = c.GetLedgerTime()
+	return response
+}
+
+// listPresences returns a list that the responses of one batch share.
+func (c *Core) listPresences() (presences []*v1.AggregatorPresence) {
+	r := &c.leadership.reads
 	r.aggregators = slices.DeleteFunc(r.aggregators, func(a aggregatorPresence) bool { return c.now-a.seenAt > presenceTimeout })
 	for _, aggregator := range r.aggregators {
 		presence := proto.CloneOf(aggregator.presence)
 		presence.AgeMs = uint32((c.now - aggregator.seenAt).Milliseconds())
-		response.Aggregators = append(response.Aggregators, presence)
+		presences = append(presences, presence)
 	}
-	return response
+	return presences
 }

@@ -17,9 +17,10 @@ const (
 	clockTransferTimeout, clockTransferInterval = 2 * time.Second, 10 * time.Second
 )
 
-// TransferLeadership starts a transfer to another reachable voter, unless one is in progress.
+// TransferLeadership starts a transfer to another reachable voter, unless one is in progress. The replica is then no longer given the leadership.
 // It reports false if the replica does not lead, or if there is no such voter.
 func (c *Core) TransferLeadership() bool {
+	c.placement.isStopping = true
 	return c.leadership != nil && c.startTransfer(0, "the replica is stopping")
 }
 
@@ -55,24 +56,41 @@ func (c *Core) startTransferAmong(candidates []*v1.Member, reason string) bool {
 	return true
 }
 
-// transferForClock passes the leadership of a replica that cannot confirm ledger time to a voter that can.
-func (c *Core) transferForClock() {
+// startRepeatedTransfer is startTransferAmong for up to timeout. Raft's own may be shorter than the round trip.
+func (c *Core) startRepeatedTransfer(candidates []*v1.Member, timeout time.Duration, reason string) {
+	if c.startTransferAmong(candidates, reason) {
+		c.leadership.repeatedTransferDeadline, c.leadership.repeatedSuccessorID = c.now+timeout, c.node.BasicStatus().LeadTransferee
+	}
+}
+
+func (c *Core) tickRepeatedTransfer() {
 	l, status := c.leadership, c.node.BasicStatus()
 	switch {
-	case l == nil || status.RaftState != raft.StateLeader:
-	case l.clockSuccessorID != 0 && c.now-l.clockTransferTime >= clockTransferTimeout:
-		if status.LeadTransferee == l.clockSuccessorID {
+	case l == nil || status.RaftState != raft.StateLeader || l.repeatedSuccessorID == 0:
+	case c.now >= l.repeatedTransferDeadline:
+		if status.LeadTransferee == l.repeatedSuccessorID {
 			c.node.TransferLeader(status.ID) // A transfer to the leader itself aborts the other one.
 		}
-		l.clockSuccessorID = 0
-	case status.LeadTransferee != raft.None:
-	case l.clockSuccessorID != 0:
-		c.node.TransferLeader(l.clockSuccessorID) // Raft's own timeout may be shorter than the round trip.
-	case c.wasClockConfirmedWithin(maxUnconfirmedTime) || c.now-l.startedAt < maxUnconfirmedTime:
-	case l.clockTransferTime == 0 || c.now-l.clockTransferTime >= clockTransferInterval:
-		if c.startTransferAmong(c.listFollowersWithClock(status.GetCommit()), "no majority confirms this replica's clock") {
-			l.clockTransferTime, l.clockSuccessorID = c.now, c.node.BasicStatus().LeadTransferee
-		}
+		l.repeatedSuccessorID = 0
+	case status.LeadTransferee == raft.None:
+		c.node.TransferLeader(l.repeatedSuccessorID)
+	}
+}
+
+// isTransferring reports whether a leader has begun to pass on its leadership, or has lost it.
+func (c *Core) isTransferring() bool {
+	status := c.node.BasicStatus()
+	return status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || c.leadership.repeatedSuccessorID != 0
+}
+
+// transferForClock passes the leadership of a replica that cannot confirm ledger time to a voter that can.
+func (c *Core) transferForClock() {
+	l := c.leadership
+	if l == nil || c.isTransferring() || c.wasClockConfirmedWithin(maxUnconfirmedTime) || c.now-l.startedAt < maxUnconfirmedTime {
+		return
+	}
+	if l.repeatedTransferDeadline == 0 || c.now-l.repeatedTransferDeadline >= clockTransferInterval-clockTransferTimeout {
+		c.startRepeatedTransfer(c.listFollowersWithClock(c.node.BasicStatus().GetCommit()), clockTransferTimeout, "no majority confirms this replica's clock")
 	}
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	ClusterID    protocol.ClusterID
 	// ClusterVersion is the initial one, and each replica's initial MaxClusterVersion. It defaults to the ledger's maximum.
 	ClusterVersion uint32
+	// Sites has the sites of the first replicas.
+	Sites []string
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnStart, unless nil, is called with each replica that starts, and its disk.
@@ -85,6 +87,9 @@ func (c *Cluster) AddReplica() *Replica {
 	name := fmt.Sprintf("ledger-%d", len(c.Replicas))
 	replica := &Replica{Name: name, Address: name + ":1", MaxDiskLatency: 2 * time.Millisecond, cluster: c, disk: vfs.NewCrashableMem()}
 	replica.MaxClusterVersion = c.options.ClusterVersion
+	if index := len(c.Replicas); index < len(c.options.Sites) {
+		replica.Site = c.options.Sites[index]
+	}
 	c.Replicas = append(c.Replicas, replica)
 	return replica
 }

@@ -3,6 +3,10 @@ package replicasim_test
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
 func TestDistantReplicasCommitAfterARestartAndALeaderCrash(t *testing.T) {
@@ -32,4 +36,18 @@ func TestDistantReplicasCommitAfterARestartAndALeaderCrash(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadAtADistantLeaderWaitsForOneRoundTrip(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	s := newSimulation(t, 1, 3)
+	s.Network.MinDelay = roundTrip / 2
+	s.RunFor(5 * time.Second)
+	leader := s.FindLeader()
+	s.startRead(leader)
+	s.RunFor(roundTrip / 10)
+	isAnswered := false
+	leader.SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Read{Read: new(peerv1.Read)}}, func(*peerv1.Response) { isAnswered = true })
+	s.RunFor(roundTrip * 13 / 10)
+	require.True(t, isAnswered)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -52,6 +53,19 @@ func TestGatewaysServeAndNeverVote(t *testing.T) {
 		s.checkHistory(gateways...)
 		voters[1].CrashProcess()
 		s.requireNoWrite(gateways...)
+	})
+}
+
+func TestGatewayThatOnlyReceivesHasNoLeaderRoundTrip(t *testing.T) {
+	runWithGateways(t, func(t *testing.T, s *simulation, _, gateways []*replicasim.Replica) {
+		s.waitUntil(time.Minute, gateways[0].HasLeaderRoundTrip)
+		for _, r := range s.Replicas {
+			s.Network.BlockLink(gateways[0].Name, r.Name)
+		}
+		s.RunFor(time.Second)
+		require.False(t, gateways[0].HasLeaderRoundTrip())
+		s.Network.UnblockLinks()
+		s.waitUntil(time.Minute, gateways[0].HasLeaderRoundTrip)
 	})
 }
 
@@ -125,6 +139,7 @@ func TestMajorityFormsAfterAllReplicasMove(t *testing.T) {
 }
 
 func TestRandomFaultsWithGateway(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

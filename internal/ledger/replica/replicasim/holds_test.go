@@ -171,7 +171,7 @@ func TestHoldReportsEarlierProposalsAndExpiries(t *testing.T) {
 func TestRejectedHoldDelaysNothing(t *testing.T) {
 	f := newHoldFixture(t)
 	tooLong, malformed := newHold(1, 1, 0), newHold(1, 1, 0)
-	tooLong.GetHold().TimeoutMs, malformed.GetHold().Manifest = 1001, []byte{1}
+	tooLong.GetHold().TimeoutMs, malformed.GetHold().Manifest = 4001, []byte{1}
 	require.Equal(t, v1.RejectionReason_REJECTION_REASON_STALE_EPOCH, f.callReplica(f.follower, newHold(1, 2, 0)).Hold.Rejection.GetReason())
 	require.Contains(t, f.callReplica(f.follower, tooLong).Hold.Rejection.GetMessage(), "timeout_ms")
 	require.Contains(t, f.callReplica(f.follower, malformed).Hold.Rejection.GetMessage(), "manifest")

@@ -11,6 +11,8 @@ type Network struct {
 	DuplicateProbability float64
 	// NodeDelays has, by name, a further delay for each message to or from that process.
 	NodeDelays map[string]time.Duration
+	// GetLinkDelay, unless nil, returns a further delay for a message of sizeBytes, which is 0 if it is unknown.
+	GetLinkDelay func(from, to string, sizeBytes int) time.Duration
 
 	blocked map[link]bool
 }
@@ -47,11 +49,20 @@ func (c *Cluster) IsolateReplica(replica *Replica) {
 
 // TransmitMessage runs deliver zero, one or two times, as the network would deliver a message.
 func (c *Cluster) TransmitMessage(from, to string, deliver func()) {
+	c.TransmitBytes(from, to, 0, deliver)
+}
+
+// TransmitBytes is TransmitMessage for a message of sizeBytes.
+func (c *Cluster) TransmitBytes(from, to string, sizeBytes int, deliver func()) {
 	n := &c.Network
 	if n.blocked[link{from, to}] || c.Random.Float64() < n.LossProbability {
 		return
 	}
-	c.ScheduleAction(n.MinDelay+n.NodeDelays[from]+n.NodeDelays[to]+c.DrawDuration(n.MaxDelay), deliver)
+	delay := n.MinDelay + n.NodeDelays[from] + n.NodeDelays[to] + c.DrawDuration(n.MaxDelay)
+	if n.GetLinkDelay != nil {
+		delay += n.GetLinkDelay(from, to, sizeBytes)
+	}
+	c.ScheduleAction(delay, deliver)
 	if c.Random.Float64() < n.DuplicateProbability {
 		c.ScheduleAction(n.MinDelay+c.DrawDuration(maxDuplicateDelay), deliver)
 	}

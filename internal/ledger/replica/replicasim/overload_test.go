@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -93,4 +94,54 @@ func TestHeldWritesDoNotDelayOtherRevocations(t *testing.T) {
 	countHeld := f.startRevocations(3000)
 	require.True(t, f.startRevocation(1, 1).isAnswered())
 	require.Zero(t, countHeld())
+}
+
+func TestSlowReplicationDoesNotLimitTheRateOfRevocations(t *testing.T) {
+	const roundTrip, countPerReplica = 100 * time.Millisecond, 1300
+	f := newHoldFixture(t)
+	f.Network.MinDelay = roundTrip / 2
+	f.RunFor(5 * time.Second)
+	var counters []func() int
+	for _, f.follower = range f.Replicas {
+		counters = append(counters, f.startRevocations(countPerReplica))
+	}
+	// Forwarding takes one round trip, and replication another.
+	f.RunFor(3 * roundTrip)
+	for _, countAnswers := range counters {
+		require.Equal(t, countPerReplica, countAnswers())
+	}
+}
+
+// limitLinkRate makes each direction of each link a queue that is served at bitsPerSecond.
+func (s *simulation) limitLinkRate(bitsPerSecond time.Duration) {
+	idleTimes := map[[2]string]time.Duration{}
+	s.Network.MaxDelay = 0
+	s.Network.GetLinkDelay = func(from, to string, sizeBytes int) time.Duration {
+		link, now := [2]string{from, to}, s.GetElapsedTime()
+		idleTimes[link] = max(idleTimes[link], now) + time.Duration(8*sizeBytes)*time.Second/bitsPerSecond
+		return idleTimes[link] - now
+	}
+}
+
+func TestHoldIsAnsweredWithinItsTimeoutWhileRevocationsSaturateTheLinks(t *testing.T) {
+	testprogram.SkipIfShort(t)
+	f := newHoldFixture(t)
+	f.limitLinkRate(4_000_000)
+	f.RunFor(time.Second)
+	const countPerReplica = 5000
+	replicas := f.listByRole()
+	var counters []func() int
+	for _, f.follower = range replicas {
+		counters = append(counters, f.startRevocations(countPerReplica))
+	}
+	f.follower = replicas[0]
+	// The first full log measures the links.
+	f.RunFor(4 * time.Second)
+	for range 3 {
+		startTime := f.GetElapsedTime()
+		f.holdMandates(1, 1)
+		require.Less(t, f.GetElapsedTime()-startTime, holdTimeout)
+		f.RunFor(300 * time.Millisecond)
+	}
+	require.Less(t, counters[0]()+counters[1]()+counters[2](), 3*countPerReplica, "the backlog ended before the last hold")
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
@@ -101,7 +103,7 @@ func (p *process) sendMessage(message core.Message) {
 		p.replica.SentRaftMessageCount++
 		recipient.ReceivedRaftBytes += len(data)
 	}
-	c.TransmitMessage(sender, recipient.Name, func() {
+	c.TransmitBytes(sender, recipient.Name, proto.Size(message.Envelope), func() {
 		if target := recipient.process; target != nil {
 			target.stepCore(func() { target.core.ReceiveEnvelope(sender, message.Envelope) })
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 )
 
@@ -54,10 +55,12 @@ func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
 }
 
 func TestRandomFaults(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	runSeeds(t, (*replicasim.Cluster).RunWithFaults)
 }
 
 func TestOverlappingRecoveries(t *testing.T) {
+	testprogram.SkipIfShort(t)
 	runSeeds(t, (*replicasim.Cluster).RunWithOverlappingRecoveries)
 }
 

@@ -27,6 +27,8 @@ const (
 // Replica is a simulated machine. Its exported fields may be changed at any time.
 type Replica struct {
 	Name, Address string
+	// Site is what the next process advertises.
+	Site string
 	// ClockOffset is the error of the wall clock.
 	ClockOffset time.Duration
 	// A disk operation takes MinDiskLatency plus up to MaxDiskLatency.
@@ -100,6 +102,7 @@ func (r *Replica) StartProcess() {
 	p := &process{replica: r, startedAt: c.now, storage: store, callbacks: map[uint64]func(*peerv1.Response){}}
 	p.core, err = core.New(core.Config{
 		Address:            r.Address,
+		Site:               r.Site,
 		Seeds:              c.seeds,
 		Ledger:             store.GetLedger(),
 		Random:             rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
@@ -185,6 +188,17 @@ func (r *Replica) GetStatus() *v1.ReplicaStatus {
 	}
 	r.process.setTime()
 	return r.process.core.GetStatus()
+}
+
+// HasLeaderRoundTrip returns core.Core.HasLeaderRoundTrip of a running replica.
+func (r *Replica) HasLeaderRoundTrip() bool {
+	r.process.setTime()
+	return r.process.core.HasLeaderRoundTrip()
+}
+
+// SetLeaderPreference sets the preference at the running process.
+func (r *Replica) SetLeaderPreference(targets ...string) {
+	r.process.stepCore(func() { r.process.core.SetLeaderPreference(targets) })
 }
 
 // GetLedger returns the ledger of the running process.

@@ -18,6 +18,7 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -40,6 +41,8 @@ type Options struct {
 	// Name is the replica that the directory belongs to.
 	Name    string
 	Cluster protocol.ClusterID
+	// PreviousClusters is as in statemachine.Options.
+	PreviousClusters []protocol.ClusterID
 	// HasPeers allows Open to set damaged data aside. The only replica keeps it and fails.
 	HasPeers bool
 	// DetectOtherMajority, unless nil, must confirm that a majority serves without this replica before Open
@@ -147,7 +150,7 @@ func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 		return nil, err
 	}
 	s.ledger, err = statemachine.Open(statemachine.Options{
-		FS: options.FS, Directory: options.getPath(StateDirectoryName), Cluster: options.Cluster, Logger: options.Logger,
+		FS: options.FS, Directory: options.getPath(StateDirectoryName), Cluster: options.Cluster, PreviousClusters: options.PreviousClusters, Logger: options.Logger,
 		CheckDiskSpace: s.CheckDiskSpace,
 	})
 	if err != nil {
@@ -220,6 +223,7 @@ func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
 // FlushLedger makes the ledger durable and returns the index through which it is.
 // After an error that index is 0; the log still holds everything.
 func (s *Storage) FlushLedger(ctx context.Context) (uint64, error) {
+	governor.RequestCores()
 	index, err := s.ledger.FlushEntries(ctx)
 	return index, errors.Join(err, s.removeObsoleteSnapshots(), s.removePartialSnapshot())
 }

@@ -26,7 +26,11 @@ async function fetchAuthorized(path) {
 
 async function downloadModel(study, version) {
   try {
-    saveFile(`${study.name}-v${version}.safetensors`, await (await fetchAuthorized(`/api/models/${version}`)).blob());
+    const name = `${study.name}-v${version}.safetensors`;
+    const file = await (await fetchAuthorized(`/api/models/${version}`)).blob();
+    const hash = encodeHex(new Uint8Array(await crypto.subtle.digest('SHA-256', await file.arrayBuffer())));
+    saveFile(name, file);
+    renderInto('download-hash', `SHA-256 of ${name}: `, createElement('code', {}, hash));
     downloadError = undefined;
   } catch (error) {
     downloadError = `Version ${version} was not downloaded: ${error.message}`;
@@ -46,13 +50,7 @@ function describePrivacy({ terms: { privacy }, benchmarkCluster }) {
   return benchmarkCluster ? `${description}, void on this benchmark cluster` : description;
 }
 
-function describeBudget({ config, compensationPaid, countsWithheld, terms }) {
-  const paidFraction = (compensationPaid[terms.scope.currency] ?? 0) / config.compensationBudget;
-  if (Number(config.compensationBudget) === 0) return 'no compensation budget';
-  return `${Math.floor(100 * paidFraction)}% of the compensation budget ${countsWithheld ? 'reserved' : 'paid'}`;
-}
-
-function renderHeader(study) {
+function renderHeader(study, budgets) {
   document.title = `${study.name} · Study dashboard`;
   const isBlocked = study.state === 'STUDY_STATE_ACTIVE' && !['REVIEW_STATE_UNSPECIFIED', 'REVIEW_STATE_APPROVED'].includes(study.reviewState);
   const state = (isBlocked ? study.reviewState : study.state).split('_').at(-1).toLowerCase();
@@ -60,8 +58,10 @@ function renderHeader(study) {
     createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
     createElement('div', { class: 'grow' },
       createElement('h1', {}, createUserText(study.title)),
-      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters · ${describeBudget(study)}`),
-      createElement('p', { id: 'terms-summary', class: 'muted' }, `${describeReview(study)} · ${describePrivacy(study)}`)),
+      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters`),
+      createElement('p', { id: 'terms-summary', class: 'muted' }, `${describeReview(study)} · ${describePrivacy(study)}`),
+      createElement('p', { id: 'budgets', class: 'muted' }, budgets.filter(Boolean).join(' · ')),
+      study.lastReview?.comment && createElement('p', { id: 'review-comment' }, 'Reviewer’s comment: ', createUserText(study.lastReview.comment))),
     createButton('download-head', 'primary', `Download version ${study.headVersion}`, () => downloadModel(study, study.headVersion)));
 }
 
@@ -97,16 +97,17 @@ function renderVersions(study, versions) {
     ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
     ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium', hourCycle: 'h23' })],
     ['Round', ({ round, sourceVersion }) => (sourceVersion ? `Rollback to ${sourceVersion}` : Number(round) || '–'), 'number'],
+    ['Kind', formatIfTrained(({ queryKind }) => queryKind.split('/')[0] || 'training')],
     ['Contributors', formatIfTrained((version) => (study.countsWithheld ? formatEstimate(version.contributorEstimate) : formatCount(version.contributorCount))), 'number'],
     ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],
     ['Pinned position', ({ pinnedPosition }) => pinnedPosition, 'number'],
-    ['SHA-256', ({ modelHash }) => createHash(modelHash)],
+    ['Hash in the ledger', ({ modelHash }) => createHash(modelHash)],
     ['Parent', ({ parentModelHash }) => createHash(parentModelHash)],
   ], versions.toReversed()));
 }
 
-function renderProgress(progress) {
-  renderHeader(progress.study);
+function renderProgress(progress, budgets = []) {
+  renderHeader(progress.study, budgets);
   renderLiveRound(progress);
   renderInto('diagnostics', progress.diagnostics.map(({ message, blocking }) =>
     createElement('p', { class: `banner ${blocking ? 'error' : 'warning'}` }, blocking && createElement('strong', {}, 'Not publishing. '), message)));
@@ -121,11 +122,12 @@ function updateLayoutLock() {
   for (const element of document.querySelectorAll('#header, #overview')) {
     element.style.height = isLocked && document.querySelector('#versions table') ? `${element.getBoundingClientRect().height}px` : '';
   }
+  document.getElementById('lock-notice').hidden = !isLocked;
   return isLocked;
 }
 
-function renderState({ progress, evaluation, queries, endedRoundCount, versions: { versions }, rounds: { rounds } }, keepsRows) {
-  renderProgress(progress);
+function renderState({ progress, budgets, evaluation, queries, endedRoundCount, versions: { versions }, rounds: { rounds } }, keepsRows) {
+  renderProgress(progress, budgets);
   renderEvaluation(evaluation);
   renderResults(queries, async (version) => (await fetchAuthorized(`/api/results/${version}`)).json());
   if (!keepsRows) {

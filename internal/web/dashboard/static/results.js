@@ -1,5 +1,6 @@
-// The results of federated statistics and evaluation.
+// The results of federated queries.
 
+import { createSurvivalPlots } from './plot.js';
 import { formatEstimate } from './rounds.js';
 import { createButton, createElement, createTable, createUserText, renderInto } from './shared/dom.js';
 
@@ -7,11 +8,12 @@ import { createButton, createElement, createTable, createUserText, renderInto } 
 const resultsByVersion = new Map();
 let selectedVersion;
 
-function createResult({ contributorCount, notes, rows, error }, { countMargin }) {
+function createResult({ contributorCount, notes, rows, curves, error }, { version, kind, countMargin }) {
   if (!rows) return createElement('p', { class: error ? 'banner error' : 'muted' }, error ?? 'Loading…');
   return [
-    createElement('p', { class: 'muted' }, [`Devices: ${formatEstimate({ value: contributorCount, margin: countMargin })}.`, ...notes].join(' ')),
-    createTable([['Figure', ([name]) => createUserText(name), 'outcome'], ['Value', ([, value]) => value, 'number']], rows),
+    createElement('p', { class: 'muted' }, [`Version ${version}: ${kind}.`, `Devices: ${formatEstimate({ value: contributorCount, margin: countMargin })}.`, ...notes].join(' ')),
+    curves && createElement('div', { class: 'columns' }, createSurvivalPlots(curves)),
+    createTable([['Figure', ([name]) => createUserText(name), 'outcome'], [`Value in version ${version}`, ([, value]) => value, 'number']], rows),
   ];
 }
 
@@ -29,7 +31,7 @@ export async function renderResults(queries, fetchResult) {
       `result-${version}`, '', `Version ${version}: ${kind}`, () => selectVersion(version),
       { 'aria-pressed': String(version === shownVersion) }))),
     shownVersion ? createResult(result ?? {}, queries.find(({ version }) => version === shownVersion))
-      : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics' or 'study evaluate'."));
+      : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics', 'evaluate', 'coefficients' or 'survival'."));
   if (!shownVersion || (result && (result.isLoading || result.rows))) return;
   resultsByVersion.set(shownVersion, { ...result, isLoading: true });
   try {

@@ -32,6 +32,7 @@ function classifyDevices(counts, isBeforeDeadline) {
     [counts.excluded - counts.expired - counts.outliers, 'excluded: consent revoked or replaced, or patient excluded'],
     [counts.expired, 'excluded: consent expired'],
     [counts.outliers, 'excluded: outlying statistics'],
+    [counts.lost, 'lost: accepted by an aggregator that failed without a working mirror'],
   ].filter(([count]) => count > 0);
   return { ...counts, dropped: refusedCount + (isBeforeDeadline ? 0 : silentCount), reasons };
 }

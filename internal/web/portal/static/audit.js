@@ -5,7 +5,9 @@ import { ALL_STUDIES } from './payload.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 
 export const parseScope = (scope) => ({ compensation: '0', ...scope });
+const parseBytes = (base64) => encodeHex(decodeBase64(base64));
 const parseRecord = ({ position, timeMs = 0 }) => ({ position: Number(position), timeMs: Number(timeMs) });
+const parseDeviceStatus = ({ state = 'UNSPECIFIED', column = '', timeMs = 0 }) => ({ state: state.replace('DEVICE_STATE_', ''), column, timeMs: Number(timeMs) });
 
 /** Returns each version of terms with its study, by the key "STUDY/VERSION". Several pages may list one study. */
 function indexTerms(studies) {
@@ -33,6 +35,12 @@ export function parseAudit(pages) {
     position: Number(pages[0].position),
     hasMoreContributions: Boolean(pages.at(-1).nextPageToken),
     patientKey: pages[0].patientKey, closureTimeMs: Number(pages[0].closureTimeMs ?? 0),
+    keyPosition: Number(pages[0].keyPosition ?? 0), clusterVersion: pages[0].cluster?.clusterVersion ?? 0,
+    awaitsReconciliation: Boolean(pages[0].cluster?.awaitsReconciliation),
+    areLostRoundsCharged: concatenate('studies').some(({ study }) => study?.resumeVersion),
+    devices: concatenate('devices').map((device) => ({
+      key: parseBytes(device.publicKey), linkPosition: Number(device.linkPosition ?? 0), isRemoved: Boolean(device.removalPosition),
+    })),
     authorizedKeys: concatenate('authorizedKeys').map((key) => ({ ...key, ...parseRecord(key), kind: 'KEY_AUTHORIZATION' })),
     exclusions: listExclusions(concatenate('studies')),
     termsDocuments: Object.fromEntries([...termsByKey.values()].map(({ hash, document }) => [hash, document])),
@@ -41,13 +49,14 @@ export function parseAudit(pages) {
     mandates: concatenate('mandates').map((mandate) => ({
       studyId: mandate.mandate.studyId, state: mandate.state.replace('MANDATE_STATE_', ''), scope: parseScope(mandate.scope),
       position: Number(mandate.grantPosition), timeMs: Number(mandate.grantTimeMs ?? 0), expiryMs: Number(mandate.expiryMs),
-      deviceKeys: mandate.deviceKeys.map((key) => encodeHex(decodeBase64(key))),
+      deviceKeys: mandate.deviceKeys.map(parseBytes), deviceStatuses: mandate.deviceStatuses?.map(parseDeviceStatus),
+      lastContributionTimeMs: Number(mandate.lastContributionTimeMs ?? 0),
       contributionCount: Number(mandate.contributionCount ?? 0), earned: mandate.earned ?? '0', coverage: mandate.coverage?.replace('COVERAGE_', ''),
       termsDocument: mandate.termsHash && termsByKey.get(`${mandate.mandate.studyId}/${mandate.termsVersion}`).document,
     })),
     revocations: concatenate('revocations').map((revocation) => ({
       studyId: revocation.studyId ?? ALL_STUDIES, kind: revocation.kind.replace('REVOCATION_KIND_', ''),
-      ...parseRecord(revocation),
+      nonce: revocation.nonce && parseBytes(revocation.nonce), ...parseRecord(revocation),
     })),
     contributions: concatenate('contributions').map((contribution) => ({
       studyId: contribution.mandate.studyId, version: contribution.version, position: Number(contribution.pinnedPosition),
@@ -85,20 +94,27 @@ export const findMandate = (audit, { position, timeMs }) => audit.mandates.find(
 
 /** Gives an audit that omits contributions the counts of an earlier one. They are lower bounds, which the page does not show. */
 export function copyContributions(earlierAudit, audit) {
-  for (const mandate of audit.mandates) mandate.contributionCount = findMandate(earlierAudit, mandate)?.contributionCount ?? 0;
+  for (const mandate of audit.mandates) {
+    const { contributionCount = 0, lastContributionTimeMs = 0 } = findMandate(earlierAudit, mandate) ?? {};
+    Object.assign(mandate, { contributionCount, lastContributionTimeMs });
+  }
 }
 
 /** Adds an acknowledged write to an audit that predates it, so that the page is right even if no new audit arrives. */
 export function applyReceipt(audit, write, receipt) {
   const event = { studyId: write.studyId, ...parseRecord(receipt) };
   if (audit.position >= event.position || hasEvent(audit, event)) return;
-  for (const mandate of audit.mandates) {
-    if (mandate.state === 'ACTIVE' && mandate.position < event.position && affectsStudy(write, mandate.studyId)) {
-      mandate.state = write.grant ? 'SUPERSEDED' : 'REVOKED';
-    }
+  const isEnded = ({ position, studyId, deviceKeys }) => position < event.position && (affectsStudy(write, studyId) || deviceKeys.includes(write.deviceKey));
+  const ended = listActiveMandates(audit).filter(isEnded);
+  for (const mandate of ended) mandate.state = write.grant ? 'SUPERSEDED' : 'REVOKED';
+  if (write.grant) {
+    audit.mandates.push({ ...write.grant, ...event, state: 'ACTIVE', contributionCount: 0, earned: '0' });
+  } else if (write.deviceKey) {
+    audit.revocations.push(...ended.map(({ studyId }) => ({ ...event, studyId, nonce: write.nonce, kind: 'DEVICE_REMOVAL' })));
+    audit.devices = [...audit.devices?.filter(({ key }) => key !== write.deviceKey) ?? [], { key: write.deviceKey, linkPosition: 0, isRemoved: true }];
+  } else if (write.studyId !== null) {
+    audit.revocations.push({ ...event, nonce: write.nonce, kind: 'PATIENT' });
   }
-  if (write.grant) audit.mandates.push({ ...write.grant, ...event, state: 'ACTIVE', contributionCount: 0, earned: '0' });
-  else audit.revocations.push({ ...event, kind: 'PATIENT' });
 }
 
 /** Reports whether a mandate's scope allows a study's terms. It selects the label of a mandate whose coverage the ledger has not reported. */

@@ -30,12 +30,12 @@ export async function fetchStudies({ omitsClosed }) {
   return studies;
 }
 
-/** Returns the ID of the first study that satisfies isMatch, or undefined. It fetches no terms documents. */
-export async function fetchStudyId(isMatch) {
+/** Returns the name of the first study that satisfies isMatch, or undefined. It fetches no terms documents. */
+export async function fetchStudyName(isMatch) {
   for (let firstId = 1; firstId;) {
     const page = await callLedger('StudyService/ListStudies', { firstId, knownTermsPosition: Number.MAX_SAFE_INTEGER });
     const study = page.studies?.find(isMatch);
-    if (study) return study.id;
+    if (study) return study.name;
     firstId = page.nextId;
   }
   return undefined;

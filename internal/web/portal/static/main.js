@@ -1,6 +1,8 @@
 // Starts the portal, and renders it after every change of the state.
 
 import { ignoreDoubleTaps } from './controls.js';
+import { observeCosigning } from './cosigning.js';
+import { resumeDeviceWrites } from './device-writes.js';
 import { closeDialog, getOpenDialog } from './dialog.js';
 import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
 import { saveRoute, startNavigation } from './navigation.js';
@@ -97,6 +99,7 @@ function handleStateChange() {
   if (hadStorageFailed && !hasStorageFailed()) refreshState();
   [shownOwnerId, hadStorageFailed] = [ownerId, hasStorageFailed()];
   resumeRevocations();
+  resumeDeviceWrites();
   resumePendingWork();
   resumeRecoverySetup();
   renderPage();
@@ -104,7 +107,7 @@ function handleStateChange() {
 
 async function registerServiceWorker() {
   // See serviceWorkerPaths in release.go.
-  const rules = { createScriptURL: () => '/service-worker-3.js' };
+  const rules = { createScriptURL: () => '/service-worker-4.js' };
   const url = (window.trustedTypes?.createPolicy('service-worker', rules) ?? rules).createScriptURL('');
   // Until this succeeds, the page needs its server in order to load.
   while (await navigator.serviceWorker?.register(url).then(() => false, () => true)) await sleep(REFRESH_INTERVAL_MS);
@@ -117,6 +120,7 @@ async function startPortal() {
     renderPage();
   }, closeDialog);
   ignoreDoubleTaps();
+  observeCosigning(renderPage);
   observePersistence();
   openAnswerChannel();
   await openStore(handleStateChange);

@@ -8,13 +8,17 @@ import { affectsStudy } from './audit.js';
 import { isEnrollmentCode } from './codes.js';
 import { generateKey } from './keys.js';
 import { callLedger, retryUntilAnswered } from './ledger.js';
+import { resolveStudy } from './outbox.js';
 import { signGrant } from './payload.js';
 import { requestPersistence } from './persistence.js';
 import { refreshConfig, refreshState } from './refresh.js';
-import { listPendingWrites } from './revocations.js';
+import { isOutboxEmpty, listPendingWrites } from './revocations.js';
 import { decodeBase64, encodeBase64, encodeHex } from './shared/bytes.js';
+import { sleep } from './shared/dom.js';
 import { canEnroll, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
-import { addOutcome, addPendingWrite, commitWrite, isPending, recordReceipt } from './writes.js';
+import { addOutcome, clearOutcomes, commitWrite, getValidity, isPending, recordReceipt } from './writes.js';
+
+const OUTBOX_POLL_INTERVAL_MS = 200;
 
 // startedTasks has the codes and payloads that this tab is sending.
 const startedTasks = new Set();
@@ -23,7 +27,7 @@ const startedTasks = new Set();
 export function resumePendingWork() {
   const { enrollment, pendingWrites } = getState();
   if (isEnrollmentCode(enrollment?.code ?? '') && !hasStorageFailed()) startTask(enrollment.code, () => redeemCode(enrollment));
-  for (const write of pendingWrites.filter(({ grant }) => grant)) startTask(write.signed.payload, () => sendGrant(write));
+  for (const write of pendingWrites) startTask(write.signed.payload, () => sendGrant(write));
 }
 
 function startTask(id, run) {
@@ -58,21 +62,33 @@ async function redeemCode({ key, code }) {
   await refreshState();
 }
 
-/** grant has studyId, previousPosition, termsDocument, scope, expiryMs and deviceKeys. The position is one of identity's cluster. */
-export async function grantConsent(identity, grant) {
-  const write = { studyId: grant.studyId, grant, signed: await signGrant(identity, grant) };
+/** Each grant has studyId, previousPosition, termsDocument, scope, expiryMs and deviceKeys. The position is one of the audit in shownState. */
+export async function grantConsent(shownState, grants) {
+  const { identity } = shownState;
+  const writes = await Promise.all(grants.map(async (grant) => ({ studyId: grant.studyId, grant, signed: await signGrant(identity, getValidity(shownState), grant) })));
   const knownWrites = listPendingWrites(getState());
   await updateState((state) => {
-    if (isPending(state, write) || state.identity?.patientId !== identity.patientId) return;
+    if (state.identity?.patientId !== identity.patientId) return;
     // A revocation that another tab has just stored takes precedence.
-    if ([...knownWrites, ...state.pendingWrites].some((other) => affectsStudy(other, write.studyId))) addOutcome(state, write, 'GRANT_CONFLICT');
-    else addPendingWrite(state, write);
+    const others = [...knownWrites, ...state.pendingWrites, ...state.outbox.filter(({ answer }) => !answer).map((entry) => resolveStudy(state, entry))];
+    for (const write of writes.filter((candidate) => !isPending(state, candidate))) {
+      clearOutcomes(state, write);
+      if (others.some((other) => affectsStudy(other, write.studyId))) addOutcome(state, write, 'GRANT_CONFLICT');
+      else state.pendingWrites.push(write);
+    }
   });
 }
 
+/** Sends the grant only while the outbox is empty, so that it overtakes no revocation and no removal. */
 async function sendGrant(write) {
-  const answer = await commitWrite(write.signed, () => isPending(getState(), write));
-  if (!answer) return;
+  const canSend = () => isPending(getState(), write) && isOutboxEmpty(getState());
+  let answer;
+  while (!(answer = canSend() && await commitWrite(write.signed, canSend))) {
+    if (!isPending(getState(), write)) return;
+    await sleep(OUTBOX_POLL_INTERVAL_MS);
+  }
+  // A successor refuses the cluster ID, also of a grant that its log has. completeRestore then finds the outcome.
+  if (answer.rejection?.reason === 'INVALID_ARGUMENT') await refreshState();
   await updateState((state) => {
     if (!isPending(state, write)) return;
     state.pendingWrites = state.pendingWrites.filter((other) => other.signed.payload !== write.signed.payload);

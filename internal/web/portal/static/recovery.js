@@ -13,17 +13,19 @@ import { requestPersistence } from './persistence.js';
 import { fetchPatientKey, refreshConfig, refreshState } from './refresh.js';
 import { decodeBase64, encodeBase64 } from './shared/bytes.js';
 import { canEnroll, getOwnerId, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
-import { commitWrite } from './writes.js';
+import { commitWrite, getValidity, startTaskOnce } from './writes.js';
 
-// startedTasks keeps this tab from repeating a task whose write the ledger has rejected.
-const startedTasks = new Set();
 let rejectionReason = null;
 
 /** Returns the reason for which the ledger rejected this tab's latest recovery code, or null. */
 export const getRecoveryRejection = () => rejectionReason;
 
-export const listValidKeys = ({ audit, identity }) => audit?.authorizedKeys?.filter((key) => key.keyGeneration === identity.keyGeneration) ?? [];
-export const isAuthorized = (state, publicKey) => listValidKeys(state).some((key) => key.publicKey === publicKey);
+/** Two tabs may each have authorized a key. */
+export function listValidKeys({ audit, identity }) {
+  return [...new Set(audit?.authorizedKeys?.filter((key) => key.keyGeneration === identity.keyGeneration).map((key) => key.publicKey))];
+}
+
+export const isAuthorized = (state, publicKey) => listValidKeys(state).includes(publicKey);
 
 const listCreatedKeys = ({ identity }) => identity?.recoveryKeys ?? [];
 
@@ -40,21 +42,15 @@ function listMigratableKeys(state) {
 /** Gives a patient without a recovery code one, and authorizes the keys that the audit lacks. */
 export function resumeRecoverySetup() {
   const state = getState();
-  const startTask = (name, run) => {
-    const id = [state.identity?.clusterId, getOwnerId(state), name].join();
-    if (startedTasks.has(id)) return;
-    startedTasks.add(id);
-    run();
-  };
   const { newRecoveryCode } = state;
   const keys = state.identity ? listMigratableKeys(state) : [];
-  if (keys.length > 0) startTask(`migrate keys ${keys}`, () => updateState((stored) => addCreatedKeys(stored, keys)));
-  if (newRecoveryCode && !state.identity?.unconfirmedCode) startTask(`migrate code ${newRecoveryCode.publicKey}`, () => storeCode(newRecoveryCode.code));
+  if (keys.length > 0) startTaskOnce(`migrate keys ${keys}`, () => updateState((stored) => addCreatedKeys(stored, keys)));
+  if (newRecoveryCode && !state.identity?.unconfirmedCode) startTaskOnce(`migrate code ${newRecoveryCode.publicKey}`, () => storeCode(newRecoveryCode.code));
   // A replica of an earlier release reports no patientKey, and accepts no authorization.
   if (!state.audit?.patientKey || state.keyProblem || hasStorageFailed()) return;
-  if (!newRecoveryCode && listValidKeys(state).length + listCreatedKeys(state).length === 0) startTask('first code', createRecoveryCode);
+  if (!newRecoveryCode && listValidKeys(state).length + listCreatedKeys(state).length === 0) startTaskOnce('first code', createRecoveryCode);
   for (const key of listCreatedKeys(state)) {
-    if (!isAuthorized(state, key)) startTask(key, () => authorizeKey(state.identity, key));
+    if (!isAuthorized(state, key)) startTaskOnce(key, () => authorizeKey(state, key));
   }
 }
 
@@ -76,9 +72,10 @@ async function storeCode(code) {
   });
 }
 
-async function authorizeKey(identity, key) {
+async function authorizeKey(signingState, key) {
+  const { identity } = signingState;
   const isNeeded = () => listCreatedKeys(getState()).includes(key) && getState().identity.clusterId === identity.clusterId;
-  const answer = await commitWrite(await signKeyAuthorization(identity, decodeBase64(key)), isNeeded);
+  const answer = await commitWrite(await signKeyAuthorization(identity, getValidity(signingState), decodeBase64(key)), isNeeded);
   if (answer?.rejection && getState().identity?.unconfirmedCode?.publicKey === key) {
     rejectionReason = answer.rejection.reason;
     await updateState((state) => {
@@ -99,10 +96,11 @@ export async function recoverWithCode(code) {
     identity.publicKey = decodeBase64(await fetchPatientKey(identity));
     await updateState((state) => {
       if (!canEnroll(state)) return;
-      // If a restore lost this browser's earlier code, the page still lists what else it lost.
-      const beforeRestore = state.identity?.patientId === identity.patientId ? state.beforeRestore : null;
+      // If a restore lost this browser's earlier code, the page still knows what else it lost.
+      const { beforeRestore, removedDeviceKeys } = state;
+      const isSamePatient = state.identity?.patientId === identity.patientId;
       setIdentity(state, identity);
-      state.beforeRestore = beforeRestore;
+      if (isSamePatient) Object.assign(state, { beforeRestore, removedDeviceKeys });
     });
   } catch (error) {
     return error instanceof Rejection ? error.reason : 'UNAVAILABLE';

@@ -1,18 +1,21 @@
 // Reads from the ledger: the configuration, the audit, the studies and receipts.
 
-import { copyContributions, listActiveMandates, parseAudit } from './audit.js';
+import { copyContributions, parseAudit } from './audit.js';
 import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCatalog } from './catalog.js';
 import { recordLedgerTime } from './clock.js';
+import { mergeDevices } from './devices.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
 import { signAuditRequest } from './payload.js';
 import { selectUnrevokedStudies } from './refused-revocations.js';
 import { beginRestore, completeRestore, isRestoredCluster } from './restore.js';
+import { sleep } from './shared/dom.js';
 import { createEmptyState, getState, updateState } from './store.js';
 import { parseStudy } from './study.js';
 
 // An audit has all grants and revocations on its first page unless they reach this count.
 const MAX_EVENT_COUNT_PER_PAGE = 1_000;
 const MAX_PAGE_SIZE = 10_000;
+const DECISION_REFRESH_TIMEOUT_MS = 3_000;
 const OUTDATED_NOTICE_DELAY_MS = 2_000;
 
 let contributionLimit = 10;
@@ -86,7 +89,7 @@ export const fetchPatientKey = async (identity) => (await callAsPatient(identity
 async function fetchLedgerState(identity, omitsContributions) {
   const listEntries = (pages) => pages.flatMap(({ studies = [] }) => studies);
   const pages = await fetchWithKnownTerms(getState().audit?.position ?? 0,
-    (knownTermsPosition) => fetchAuditPages(identity, { knownTermsPosition, omitsContributions }),
+    (knownTermsPosition) => fetchAuditPages(identity, { knownTermsPosition, omitsContributions, includesDeviceStatuses: true }),
     (fetched) => listEntries(fetched).flatMap(({ terms }) => terms));
   const audit = { ...parseAudit(pages), omitsContributions };
   const { cluster = {} } = pages[0];
@@ -118,14 +121,6 @@ function deleteReplacedKey(state) {
   Object.assign(state, createEmptyState(), { keyProblem: 'replaced', outcomes: state.outcomes.filter(({ result }) => result === 'OTHER_KEY') });
 }
 
-/** Adds the devices that other browsers have linked, and completes those that an earlier release stored. */
-function addGrantedDevices({ audit, devices }) {
-  for (const device of devices) device.linkPosition ??= audit.position;
-  for (const key of listActiveMandates(audit).flatMap(({ deviceKeys }) => deviceKeys)) {
-    if (!devices.some((device) => device.key === key)) devices.push({ key, name: '', linkPosition: 0 });
-  }
-}
-
 async function refreshAudit(identity, omitsContributions) {
   const startTimeMs = performance.now();
   const { studies, ...fetched } = await fetchLedgerState(identity, omitsContributions);
@@ -139,7 +134,7 @@ async function refreshAudit(identity, omitsContributions) {
     Object.assign(state, fetched);
     mergeStudies(state, studies);
     completeRestore(state);
-    addGrantedDevices(state);
+    mergeDevices(state);
   });
   return fetched;
 }
@@ -200,6 +195,9 @@ export function refreshState() {
   return queuedRefresh;
 }
 
+/** Waits for a refresh before the patient's decision is stored. After the timeout, the stored audit serves. */
+export const refreshBeforeDecision = () => Promise.race([refreshState(), sleep(DECISION_REFRESH_TIMEOUT_MS)]);
+
 /** Fetches the open studies if the current view shows them, and the last refresh omitted them. */
 export function refreshForRoute() {
   if (!isCatalogCurrent && needsCatalog(getState())) refreshState();
@@ -210,7 +208,7 @@ export function showMoreContributions() {
   return refreshState();
 }
 
-/** Returns the text of a receipt file, which "fedfence verify" checks. */
-export async function fetchReceipt(position) {
-  return (await callAsPatient(getState().identity, 'ReceiptService/GetReceipt', { position: String(position) })).receipt;
+/** Returns { receipt, cosigned }. receipt is the text of a file, which "fedfence verify" checks. */
+export function fetchReceipt(position) {
+  return callAsPatient(getState().identity, 'ReceiptService/GetReceipt', { position: String(position) });
 }

@@ -2,11 +2,16 @@
 // release may read and write it too, so properties are only ever added.
 
 import { accessLocalStorage, deleteRecord, updateRecord } from './database.js';
+import { migrateRevocations } from './outbox.js';
 import { sleep } from './shared/dom.js';
 
 const RECOVERY_INTERVAL_MS = 1_000;
-// A tab of release 116244a leaves these as they are when it removes or replaces the identity.
-const LATER_PROPERTIES = ['catalogPosition', 'viewedTerms', 'beforeRestore', 'restoreLoss', 'revokedGrantPositions', 'dismissedRestorePosition'];
+// A tab of an earlier release leaves the properties that it does not know when it removes or replaces the identity.
+// So each group has a property with its owner, which only the releases that know the group write.
+const PROPERTIES_BY_OWNER_PROPERTY = {
+  ownerId: ['catalogPosition', 'viewedTerms', 'beforeRestore', 'restoreLoss', 'revokedGrantPositions', 'dismissedRestorePosition'],
+  outboxOwnerId: ['outbox', 'removedDeviceKeys', 'refusedChoices', 'replacedMandateIds', 'declinedMandateIds'],
+};
 
 export function createEmptyState() {
   return {
@@ -21,11 +26,16 @@ export function createEmptyState() {
     // Release 1f132b5 writes these two, and recovery.js moves them into identity.
     recoveryKeys: [],
     newRecoveryCode: null,
+    // See devices.js and outbox.js.
     devices: [],
-    // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed. See also refused-revocations.js.
+    removedDeviceKeys: [],
+    outbox: [],
+    // pendingWrites are the signed grants without an answer. outcomes are the results of all writes, until dismissed. See also refused-revocations.js.
     pendingWrites: [],
     outcomes: [],
-    // settledNonces are those of the latest revocations that no tab may send again.
+    // refusedChoices has the expiry and the devices of each study's latest grant, if that was refused.
+    refusedChoices: [],
+    // settledNonces are those of the latest answered revocations that belong to no key in this record.
     settledNonces: [],
     // studies has the patient's own, and the open ones as of catalogPosition, which is 0 until they are fetched.
     studies: [],
@@ -43,6 +53,9 @@ export function createEmptyState() {
     beforeRestore: null,
     restoreLoss: null,
     revokedGrantPositions: [],
+    // replacedMandateIds are those of suspended mandates whose successor a restore lost. The patient chose not to renew declinedMandateIds.
+    replacedMandateIds: [],
+    declinedMandateIds: [],
     dismissedRestorePosition: 0,
   };
 }
@@ -57,6 +70,10 @@ export function setIdentity(record, identity) {
 /** Identifies the key generation, or the unregistered key, that record belongs to. It is empty without a key. */
 export function getOwnerId({ identity, enrollment }) {
   return identity ? `${identity.patientId}/${identity.keyGeneration}` : enrollment?.key.publicKey.join() ?? '';
+}
+
+function storeOwnerId(record) {
+  for (const name of Object.keys(PROPERTIES_BY_OWNER_PROPERTY)) record[name] = getOwnerId(record);
 }
 
 let state = createEmptyState();
@@ -102,7 +119,7 @@ export async function updateState(mutate, { cacheKey, isForAnyOwner = false } = 
   const applyTo = (record) => {
     const previousOwnerId = getOwnerId(record);
     if (isForAnyOwner || previousOwnerId === ownerId) mutate(record);
-    record.ownerId = getOwnerId(record);
+    storeOwnerId(record);
     if (record.ownerId !== previousOwnerId) removedOwnerId = previousOwnerId;
   };
   await applyChanges([{ applyTo, cacheKey }]);
@@ -116,7 +133,8 @@ export async function updateState(mutate, { cacheKey, isForAnyOwner = false } = 
 function dropRemovedKey(ownerId) {
   if (getOwnerId(state) !== ownerId) return;
   setIdentity(state, null);
-  [unsavedChanges, storedOwnerId, state.ownerId] = [[], '', ''];
+  storeOwnerId(state);
+  [unsavedChanges, storedOwnerId] = [[], ''];
 }
 
 /** A tab of an earlier release, or the browser, removes a key without naming it in a broadcast. */
@@ -134,9 +152,10 @@ function loadRecord(stored) {
   // A browser replaces a corrupt database with an empty one. Memory then has the only copy of the key.
   const isLost = !ownerId && getOwnerId(state) && record.recordId !== state.recordId && readStorageId() === storageId;
   if (isLost) return { ...state };
-  if ((record.ownerId ?? ownerId) !== ownerId) {
-    for (const name of LATER_PROPERTIES) record[name] = createEmptyState()[name];
+  for (const [ownerProperty, names] of Object.entries(PROPERTIES_BY_OWNER_PROPERTY)) {
+    if ((record[ownerProperty] ?? ownerId) !== ownerId) names.forEach((name) => { record[name] = createEmptyState()[name]; });
   }
+  migrateRevocations(record);
   return record;
 }
 

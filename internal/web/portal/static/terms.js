@@ -1,8 +1,14 @@
-// The terms document of docs/terms.md. The page shows only what it decodes from the bytes whose hash a grant signs.
+// The terms document of docs/reference/terms.md. The page shows only what it decodes from the bytes whose hash a grant signs.
 
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 
 const TERMS_TAG = 'fedfence/terms/1';
+const TYPED_TERMS_TAG = 'fedfence/terms/2';
+const COLUMN_TYPES = ['number', 'category', 'text', 'date'];
+const AGGREGATES = ['mean', 'min', 'max', 'latest', 'count', 'sum', 'daily_sum', 'date', 'age', 'segment'];
+// A device enforces the hash of the model's layers, which tells a patient nothing.
+const MODEL_GRAPH_EXTENSION = 'model_graph';
+const SAMPLES_EXTENSION = 'samples';
 const termsByDocument = new Map();
 
 /** Returns the label of each criterion's column. Labels are a last paragraph of the description that has only lines "COLUMN: LABEL". */
@@ -25,7 +31,7 @@ function decodeDocument(bytes) {
   const readText = (lengthByteCount = 2) => decoder.decode(readBytes(Number(readInteger(lengthByteCount))));
   const readList = (readElement) => Array.from({ length: Number(readInteger(2)) }, () => readElement());
   const tag = readText(1);
-  if (tag !== TERMS_TAG) throw new Error(`terms document has the unknown domain tag ${tag}`);
+  if (tag !== TERMS_TAG && tag !== TYPED_TERMS_TAG) throw new Error(`terms document has the unknown domain tag ${tag}`);
   const terms = {
     purpose: readText(), compensation: String(readInteger(8)), currency: readText(),
     minContributorCount: Number(readInteger(4)), budget: readInteger(8), charge: readInteger(8),
@@ -35,6 +41,26 @@ function decodeDocument(bytes) {
   terms.texts = readList(() => ({
     language: readText(), title: readText(), description: readText(), purposeLabel: readText(), fieldLabels: terms.fields.map(() => readText()),
   }));
+  terms.declarations = [];
+  if (tag === TYPED_TERMS_TAG) {
+    const readFloat = () => new DataView(readBytes(8).slice().buffer).getFloat64(0);
+    terms.declarations = readList(() => ({
+      names: readList(readText), type: readText(), unit: readText(), values: readList(readText), min: readFloat(), max: readFloat(),
+      missingCodes: readList(readText), decimalSeparator: readText(), hasExactName: readInteger(1) === 1n,
+    }));
+    const readShort = () => Number(readInteger(2));
+    const readSource = () => ({
+      column: readText(), code: readText(), aggregate: readText(), windowDays: readShort(), offsetDays: readShort(), length: readShort(), rateHz: readShort(),
+    });
+    const areKnown = readList(() => {
+      const [name, , size] = [readText(), readText(), readShort()];
+      if (name !== SAMPLES_EXTENSION) return readBytes(size) && name === MODEL_GRAPH_EXTENSION;
+      const end = offset + size;
+      terms.samples = { rowCount: readShort(), stepDays: readShort(), sources: readList(readSource) };
+      return offset === end && terms.samples.sources.every(({ aggregate }) => AGGREGATES.includes(aggregate));
+    });
+    if (!areKnown.every(Boolean) || terms.declarations.some(({ type }) => !COLUMN_TYPES.includes(type))) throw new Error('terms document has an unknown extension or column type');
+  }
   for (const text of terms.texts) text.columnLabels = listColumnLabels(text.description, terms.criteria);
   if (offset < bytes.length) throw new Error(`terms document has ${bytes.length - offset} trailing bytes`);
   return terms;
@@ -55,7 +81,7 @@ export function decodeTerms(termsDocument) {
 /** Returns terms of cluster version 1, which have no document, no columns and no noise. */
 export function createScopeTerms({ scope, title = '', description = '', minContributorCount }) {
   return {
-    ...scope, minContributorCount, budget: 0n, charge: 0n, fields: scope.fields.map((name) => ({ name, columns: [] })), criteria: [],
+    ...scope, minContributorCount, budget: 0n, charge: 0n, fields: scope.fields.map((name) => ({ name, columns: [] })), criteria: [], declarations: [],
     texts: [{ language: 'und', title, description, purposeLabel: '', fieldLabels: [], columnLabels: [] }],
   };
 }

@@ -1,30 +1,26 @@
-// The patient's linked devices. The list is only in this browser: a device gets
-// authority from the mandates that name its key.
+// The list of the patient's devices, and the dialogs that link and remove one.
 
-import { getLatestMandate, listActiveMandates } from './audit.js';
+import { listActiveMandates } from './audit.js';
 import { computePairingCode, parseDeviceKey } from './codes.js';
+import { findTrainingMandate } from './consent-state.js';
 import { createCodeBlock, createCodeInput, createCopyButton, createField } from './controls.js';
-import { openDialog } from './dialog.js';
+import { isDeviceRemoved, listDevices } from './devices.js';
+import { openDialog, showStatus } from './dialog.js';
 import { formatCount, formatDigits, translateKey } from './language.js';
 import { MAX_DEVICE_COUNT } from './payload.js';
-import { isSuspendedMandateRevoked } from './restore.js';
+import { listPendingWrites, removeDevice } from './revocations.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { getState, updateState } from './store.js';
-import { formatStudy } from './view-status.js';
+import { createDeviceStatus } from './view-device-status.js';
+import { formatStudy, getDeviceName, getKeyPrefix } from './view-labels.js';
 
 const MAX_INLINE_STUDY_COUNT = 3;
-
-const getKeyPrefix = (key) => key.slice(0, 10);
-
-/** A device that was linked in another browser has no name here. */
-export function getDeviceName({ devices }, key) {
-  return devices.find((device) => device.key === key)?.name || translateKey('defaultDeviceName', { number: getKeyPrefix(key) }).join('');
-}
 
 /** Returns the message key of the problem with the parsed key in form, or null. */
 async function checkDeviceKey(parsed, form, linkKey) {
   if (!parsed) return 'badDeviceKey';
   if (parsed.isMistyped) return 'mistypedDeviceKey';
+  if (isDeviceRemoved(getState(), parsed.key)) return 'removedDeviceKey';
   if (parsed.hasChecksum || form.get('device-key') === linkKey) return null;
   // Only a second entry can reveal a typing error in a key without a checksum.
   const repetition = document.getElementById('repeated-device-key');
@@ -34,9 +30,15 @@ async function checkDeviceKey(parsed, form, linkKey) {
   return (await parseDeviceKey(repetition.value))?.key === parsed.key ? null : 'unequalDeviceKeys';
 }
 
+/** Returns a name whose number ends no name in devices. Those may be in the other language. */
+function chooseDefaultName(devices) {
+  let number = devices.length + 1;
+  while (devices.some(({ name }) => name.endsWith(` ${number}`))) number++;
+  return translateKey('defaultDeviceName', { number }).join('');
+}
+
 /** linkKey is the key from the page's URL, if it has one. */
 export function openDeviceLink(linkKey = '') {
-  const defaultName = translateKey('defaultDeviceName', { number: getState().devices.length + 1 }).join('');
   let parsed;
   const handleSubmit = async (form) => {
     parsed = await parseDeviceKey(form.get('device-key'));
@@ -46,8 +48,8 @@ export function openDeviceLink(linkKey = '') {
     await updateState((state) => {
       const others = state.devices.filter((device) => device.key !== key);
       const linkPosition = Math.max(state.acknowledgedPosition, state.audit?.position ?? 0);
-      const device = { key, hasChecksum, name: form.get('device-name').trim() || defaultName, linkPosition };
-      if (others.length < MAX_DEVICE_COUNT) state.devices = [...others, device];
+      const device = { key, hasChecksum, name: form.get('device-name').trim() || chooseDefaultName(others), linkPosition, needsLink: true };
+      if (listDevices({ ...state, devices: others }).length < MAX_DEVICE_COUNT) state.devices = [...others, device];
     });
     return !getState().devices.some((device) => device.key === key) && translateKey('tooManyDevices', { count: MAX_DEVICE_COUNT });
   };
@@ -59,7 +61,7 @@ export function openDeviceLink(linkKey = '') {
       createField('deviceKey', createCodeInput('device-key', linkKey)),
       Object.assign(repetitionField, { hidden: true }),
       createField('deviceName',
-        createElement('input', { type: 'text', id: 'device-name', name: 'device-name', maxlength: 60, placeholder: defaultName })),
+        createElement('input', { type: 'text', id: 'device-name', name: 'device-name', maxlength: 60, placeholder: chooseDefaultName(getState().devices) })),
     ],
   });
 }
@@ -85,45 +87,42 @@ function listServedStudies({ audit, pendingWrites }, key) {
   return [...new Set(grants.filter((grant) => grant?.deviceKeys.includes(key)).map(({ studyId }) => studyId))];
 }
 
-/**
- * Reports whether every mandate that named the device has ended. Only such a device can be
- * removed, and other browsers do not learn of a removal, so none of them selects it by default.
- * A restore is not the patient's decision, so a mandate that it suspended does not count as ended.
- */
-export function isDeviceUnused(state, { key, linkPosition }) {
-  const awaitsSignature = (mandate) => mandate.state === 'SUSPENDED' && mandate.deviceKeys.includes(key) &&
-    mandate === getLatestMandate(state.audit, mandate.studyId) && !isSuspendedMandateRevoked(state, mandate) &&
-    !state.restoreLoss?.events.some(({ studyId }) => studyId === mandate.studyId);
-  return listServedStudies(state, key).length === 0 && !state.audit.mandates.some(awaitsSignature) &&
-    state.audit.mandates.some(({ position, deviceKeys }) => position > linkPosition && deviceKeys.includes(key));
+/** With key, each study has the status of that device. */
+function createStudyList(state, studyIds, key) {
+  return createElement('ul', { class: 'bullets' }, studyIds.map((studyId) => {
+    const mandate = key && findTrainingMandate(state, studyId);
+    return createElement('li', {}, formatStudy(state, studyId), mandate && createDeviceStatus(mandate, key));
+  }));
 }
 
-function createStudyList(state, studyIds) {
-  return createElement('ul', { class: 'bullets' }, studyIds.map((studyId) => createElement('li', {}, formatStudy(state, studyId))));
+function openServedStudies(key) {
+  const state = { ...getState(), pendingWrites: listPendingWrites(getState()) };
+  openDialog({
+    title: createUserText(getDeviceName(state, key)),
+    content: [createElement('p', {}, translateKey('servedStudies')), createStudyList(state, listServedStudies(state, key), key)],
+  });
 }
 
-function openServedStudies(key, title, noticeKey) {
-  const state = getState();
-  openDialog({ title, content: [createElement('p', {}, translateKey(noticeKey)), createStudyList(state, listServedStudies(state, key))] });
-}
-
-/** Refuses while a mandate names the device, because removal from the list would not end that mandate. */
+/** The ledger also ends the mandates that the stored audit lacks. */
 function openDeviceRemoval(key) {
-  if (listServedStudies(getState(), key).length > 0) return openServedStudies(key, translateKey('deviceInUse'), 'deviceInUseNotice');
-  return openDialog({
-    title: translateKey('removeDeviceQuestion', { name: createUserText(getDeviceName(getState(), key)) }),
-    submitKey: 'removeDevice', submitClass: 'danger',
-    handleSubmit: () => updateState((state) => { state.devices = state.devices.filter((device) => device.key !== key); }),
+  const state = getState();
+  const [name, studyIds] = [getDeviceName(state, key), listServedStudies(state, key)];
+  openDialog({
+    title: translateKey('removeDeviceQuestion', { name: createUserText(name) }),
+    content: [
+      createElement('p', {}, translateKey('removeDeviceNotice')),
+      studyIds.length > 0 && createElement('div', {}, createElement('p', {}, translateKey('servedStudies')), createStudyList(state, studyIds)),
+    ],
+    submitKey: 'removeDevice', submitClass: 'danger', handleSubmit: () => removeDevice(key, name), handleSuccess: showStatus,
   });
 }
 
 function describeServedStudies(state, key) {
   const studyIds = listServedStudies(state, key);
   if (studyIds.length <= MAX_INLINE_STUDY_COUNT) {
-    return [createElement('p', {}, translateKey(studyIds.length > 0 ? 'servedStudies' : 'noServedStudies')), createStudyList(state, studyIds)];
+    return [createElement('p', {}, translateKey(studyIds.length > 0 ? 'servedStudies' : 'noServedStudies')), createStudyList(state, studyIds, key)];
   }
-  return createButton(`studies-${key}`, 'link', translateKey('servedStudyCount', { count: formatCount(studyIds.length) }),
-    () => openServedStudies(key, createUserText(getDeviceName(getState(), key)), 'servedStudies'));
+  return createButton(`studies-${key}`, 'link', translateKey('servedStudyCount', { count: formatCount(studyIds.length) }), () => openServedStudies(key));
 }
 
 function createDeviceItem(state, key) {
@@ -138,11 +137,11 @@ function createDeviceItem(state, key) {
 }
 
 export function renderDevices(state) {
-  const hasDevices = state.devices.length > 0;
+  const hasDevices = listDevices(state).length > 0;
   renderInto('devices', state.audit && [
     createElement('h2', {}, translateKey('devices')),
     createElement('div', { class: 'card stack' },
-      hasDevices && createElement('ul', { class: 'items' }, state.devices.map(({ key }) => createDeviceItem(state, key))),
+      hasDevices && createElement('ul', { class: 'items' }, listDevices(state).map(({ key }) => createDeviceItem(state, key))),
       !hasDevices && createElement('p', { class: 'muted' }, translateKey('noDevices')),
       !state.audit.closureTimeMs && createButton('link-device', hasDevices ? '' : 'primary', translateKey('linkDevice'), () => openDeviceLink())),
   ]);

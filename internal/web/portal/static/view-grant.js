@@ -3,51 +3,44 @@
 import { getLatestMandate, getPreviousPosition } from './audit.js';
 import { getLedgerTimeMs } from './clock.js';
 import { createField } from './controls.js';
+import { isDeviceRemoved, isDeviceUnconfirmed, listDefaultKeys, listDevices } from './devices.js';
 import { getOpenDialog, openDialog, showStatus } from './dialog.js';
 import { formatDate, translateKey } from './language.js';
 import { grantConsent } from './patient.js';
 import { MAX_DEVICE_COUNT } from './payload.js';
-import { refreshState } from './refresh.js';
-import { createElement, createUserText, sleep } from './shared/dom.js';
+import { refreshBeforeDecision } from './refresh.js';
+import { createElement, createUserText } from './shared/dom.js';
 import { getState, updateState } from './store.js';
 import { decodeTerms, getScope, getStudyTerms } from './terms.js';
-import { getDeviceName, isDeviceUnused, openDeviceLink } from './view-devices.js';
+import { openDeviceLink } from './view-devices.js';
+import { createBenchmarkBanner, getDeviceName } from './view-labels.js';
 import { createRestoredBudgetNotice, describeOwnerTotal, isBudgetSpent } from './view-privacy.js';
-import { createBenchmarkBanner } from './view-status.js';
 import { createDifferenceList, createTermsList, getStudyTitle } from './view-terms.js';
 
 const DURATIONS_IN_DAYS = [30, 180, 365];
 const DEFAULT_DURATION_IN_DAYS = 365;
 const DAY_MS = 86_400_000;
 const MAX_VIEWED_TERMS_COUNT = 20;
-// Without an answer by then, the grant is signed with the stored audit and stays pending.
-const REFRESH_TIMEOUT_MS = 3_000;
 
-/** The default is the expiry of the earlier mandate, so that signing new terms does not extend consent. */
-function createExpiryField(mandate) {
+/** The default is the expiry of the earlier grant, so that signing new terms does not extend consent. */
+function createExpiryField(earlierGrant) {
   const nowMs = getLedgerTimeMs();
-  const hasEarlierExpiry = mandate?.expiryMs > nowMs;
+  const hasEarlierExpiry = earlierGrant?.expiryMs > nowMs;
   const createOption = (key, expiryMs, selected) => createElement('option', { value: expiryMs, selected }, translateKey(key, { date: formatDate(expiryMs) }));
   return createField('expiry', createElement('select', { name: 'expiryMs' },
-    hasEarlierExpiry && createOption('duration.unchanged', mandate.expiryMs, true),
+    hasEarlierExpiry && createOption('duration.unchanged', earlierGrant.expiryMs, true),
     DURATIONS_IN_DAYS.map((dayCount) => createOption(`duration.${dayCount}`, nowMs + dayCount * DAY_MS, !hasEarlierExpiry && dayCount === DEFAULT_DURATION_IN_DAYS))));
 }
 
-/** A device is unchecked if it is unused, or if the patient left it out of the active mandate although it was linked by then. */
-function createDeviceField(state, mandate) {
-  const createCheckbox = (device) => {
-    const { key, linkPosition } = device;
-    const isOmitted = mandate?.state === 'ACTIVE' && linkPosition < mandate.position && !mandate.deviceKeys.includes(key);
-    return createElement('label', {},
-      createElement('input', { type: 'checkbox', name: 'device', value: key, checked: !isOmitted && !isDeviceUnused(state, device) }),
-      createUserText(getDeviceName(state, key)));
-  };
+function createDeviceField(state, checkedKeys) {
+  const createCheckbox = ({ key }) => createElement('label', {},
+    createElement('input', { type: 'checkbox', name: 'device', value: key, checked: checkedKeys.includes(key) }),
+    createUserText(getDeviceName(state, key)));
+  const hasUnconfirmedDevice = listDevices(state).some((device) => !checkedKeys.includes(device.key) && isDeviceUnconfirmed(state, device));
   return createElement('fieldset', { class: 'stack' },
-    createElement('legend', {}, translateKey('allowedDevices')), state.devices.map(createCheckbox),
-    listUnusedKeys(state).length > 0 && createElement('p', { class: 'muted' }, translateKey('unusedDeviceNotice')));
+    createElement('legend', {}, translateKey('allowedDevices')), listDevices(state).map(createCheckbox),
+    hasUnconfirmedDevice && createElement('p', { class: 'muted' }, translateKey('unconfirmedDeviceNotice')));
 }
-
-const listUnusedKeys = (state) => state.devices.filter((device) => state.audit && isDeviceUnused(state, device)).map(({ key }) => key);
 
 /** Shows the differences from the terms that the patient last signed, and from other ones that they have opened since. */
 function createChanges({ viewedTerms }, study, mandate) {
@@ -81,8 +74,8 @@ function createTermsContent(state, study, mandate) {
 
 /** The grant has the terms, the cluster and the previous position as of this call, whatever a later refresh brings. */
 export function openGrant(studyId) {
-  const state = getState();
-  const { studies, audit, devices, identity } = state;
+  const state = { ...getState() };
+  const { studies, audit } = state;
   const study = studies.find(({ id }) => id === studyId);
   const title = createUserText(getStudyTitle(study, studies));
   const terms = getStudyTerms(study);
@@ -93,29 +86,27 @@ export function openGrant(studyId) {
   const mandate = getLatestMandate(audit, studyId);
   const content = createTermsContent(state, study, mandate);
   recordViewedTerms(study);
-  if (devices.length === 0) {
+  if (listDevices(state).length === 0) {
     content.push(createElement('p', { class: 'banner warning' }, translateKey('needsDevice')));
     openDialog({ title, content, submitKey: 'linkDevice', handleSubmit: async () => null, handleSuccess: openDeviceLink });
     return;
   }
-  const unusedKeys = listUnusedKeys(state);
-  content.push(createExpiryField(mandate), createDeviceField(state, mandate),
+  const refused = state.refusedChoices.find((choices) => choices.studyId === studyId && choices.previousPosition >= (mandate?.position ?? 0));
+  content.push(createExpiryField(refused ?? mandate), createDeviceField(state, refused?.deviceKeys ?? listDefaultKeys(state, mandate)),
     createElement('p', { class: 'banner' }, createElement('strong', {}, translateKey('revokeAnyTime')), ' ', translateKey('notErased')));
   const grant = { studyId, previousPosition: getPreviousPosition(audit, studyId), termsDocument: study.termsDocument, scope: getScope(terms) };
   const handleSubmit = async (form) => {
     const dialog = getOpenDialog();
     const deviceKeys = form.getAll('device');
     if (deviceKeys.length === 0 || deviceKeys.length > MAX_DEVICE_COUNT) return translateKey('selectDevice', { count: MAX_DEVICE_COUNT });
-    await Promise.race([refreshState(), sleep(REFRESH_TIMEOUT_MS)]);
+    await refreshBeforeDecision();
     if (getOpenDialog() !== dialog) return null;
-    const endedKey = listUnusedKeys(getState()).find((key) => deviceKeys.includes(key) && !unusedKeys.includes(key));
-    // After a change to this study, the ledger rejects the grant anyway.
-    if (endedKey && getPreviousPosition(getState().audit, studyId) === grant.previousPosition) {
-      unusedKeys.push(endedKey);
-      dialog.querySelector(`[value="${endedKey}"]`).checked = false;
-      return translateKey('deviceBecameUnused', { name: createUserText(getDeviceName(state, endedKey)) });
+    const removedKey = deviceKeys.find((key) => isDeviceRemoved(getState(), key));
+    if (removedKey) {
+      dialog.querySelector(`[value="${removedKey}"]`).parentElement.remove();
+      return translateKey('deviceWasRemoved', { name: createUserText(getDeviceName(state, removedKey)) });
     }
-    return grantConsent(identity, { ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys });
+    return grantConsent(state, [{ ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys }]);
   };
   openDialog({ title, content, submitKey: 'sign', handleSubmit, handleSuccess: showStatus });
 }

@@ -1,15 +1,16 @@
 // The audit: contributions, earnings, grants, revocations and amendments.
 
-import { countContributions, listEvents, sumEarnings } from './audit.js';
+import { countContributions, getLatestMandate, listEvents, sumEarnings } from './audit.js';
 import { createCodeBlock } from './controls.js';
+import { describeCosigning } from './cosigning.js';
 import { openDialog } from './dialog.js';
 import { formatCount, formatDate, formatMoney, formatTime, getLanguage, translateKey, translateValue } from './language.js';
 import { getRoute } from './navigation.js';
 import { fetchReceipt, showMoreContributions } from './refresh.js';
 import { createButton, createElement, createUserText, renderInto, saveFile } from './shared/dom.js';
 import { createScopeTerms, decodeTerms, selectText } from './terms.js';
+import { formatStudy } from './view-labels.js';
 import { selectPage } from './view-navigation.js';
-import { formatStudy } from './view-status.js';
 import { createDifferenceList, createTermsList } from './view-terms.js';
 
 export const formatEarnings = (totals) => totals.map(([currency, minorUnits]) => formatMoney(minorUnits, currency)).join(' + ');
@@ -46,7 +47,7 @@ function openReceipt(position) {
       createElement('p', {}, translateKey('receiptVerification')),
       createCodeBlock('verify-command', `fedfence verify ${fileName} --cluster .`),
     ],
-    handleSubmit: () => fetchReceipt(position).then((text) => saveFile(fileName, new Blob([text])), () => translateKey('receiptFailed')),
+    handleSubmit: () => fetchReceipt(position).then(({ receipt }) => saveFile(fileName, new Blob([receipt])), () => translateKey('receiptFailed')),
   });
 }
 
@@ -69,12 +70,15 @@ function openAmendment({ previousDocument, termsDocument, timeMs }) {
 }
 
 /** links has a [message key, handleClick] pair for each ID prefix. */
-function createHistoryItem({ position, timeMs }, text, links) {
+function createHistoryItem({ position, timeMs, kind, studyId }, text, links, cosigningText) {
+  // A removal has one event for each mandate that it ended.
+  const id = kind === 'DEVICE_REMOVAL' ? `${position}-${studyId}` : position;
   return createElement('li', {},
-    createElement('p', { id: `event-${position}` }, text),
+    createElement('p', { id: `event-${id}` }, text),
     createElement('p', { class: 'muted' }, translateKey('eventDetail', { time: formatTime(timeMs), position })),
+    cosigningText && createElement('p', { id: `cosigning-${id}`, class: 'muted' }, cosigningText),
     createElement('div', { class: 'row' }, Object.entries(links).map(([prefix, link]) =>
-      link && createButton(`${prefix}-${position}`, 'link', translateKey(link[0]), link[1], { 'aria-describedby': `event-${position}` }))));
+      link && createButton(`${prefix}-${id}`, 'link', translateKey(link[0]), link[1], { 'aria-describedby': `event-${id}` }))));
 }
 
 function createEventItem(state, event) {
@@ -82,12 +86,15 @@ function createEventItem(state, event) {
   return createHistoryItem(event, translateValue('event.', kind, { study: formatStudy(state, studyId), date: expiryMs && formatDate(expiryMs) }), {
     signed: kind === 'GRANT' && ['showSignedTerms', () => openSignedTerms(event)],
     receipt: kind !== 'RESTORE' && kind !== 'EXCLUSION' && ['receipt', () => openReceipt(position)],
-  });
+  }, getRoute().view === 'history' && describeCosigning(state, event));
 }
 
 function createAmendmentItem(state, amendment) {
   const keptKey = amendment.isEditorial ? 'amendment.editorial' : 'amendment.narrowing';
-  const text = translateKey(amendment.needsSignature ? 'amendment.needsSignature' : keptKey, { study: formatStudy(state, amendment.studyId) });
+  const isUnsigned = getLatestMandate(state.audit, amendment.studyId)?.coverage === 'SIGNATURE_REQUIRED';
+  const text = translateKey(amendment.needsSignature ? 'amendment.needsSignature' : keptKey, {
+    study: formatStudy(state, amendment.studyId), effect: translateKey(isUnsigned ? 'amendment.otherNeedsSignature' : 'amendment.keepsConsent').join(''),
+  });
   return createHistoryItem(amendment, text, { amendment: ['showChanges', () => openAmendment(amendment)] });
 }
 

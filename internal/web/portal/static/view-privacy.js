@@ -25,8 +25,10 @@ export function isBudgetSpent(audit, study) {
   return charge > 0n && getSpent(audit, study.id) > budget - charge;
 }
 
-/** A restored ledger lacks what was spent after its backup. */
-export const createRestoredBudgetNotice = (audit, className) => getLatestRestore(audit) && createElement('p', { class: className }, translateKey('restoredBudgetNotice'));
+/** A restore charges every round that it may have lost. Below cluster version 4 it charged none. */
+export function createRestoredBudgetNotice(audit, className) {
+  return getLatestRestore(audit) && createElement('p', { class: className }, translateKey(audit.areLostRoundsCharged ? 'lostChargeNotice' : 'restoredBudgetNotice'));
+}
 
 /** mandate is the patient's latest in the study, if they have one. */
 export function createStudyPrivacy(audit, study, mandate) {

@@ -1,48 +1,57 @@
 // The messages at the top of the page: pending writes, their outcomes, and failures.
 
-import { affectsStudy, listActiveMandates } from './audit.js';
+import { affectsStudy, listActiveMandates, listEvents } from './audit.js';
 import { getInvitedPatientId } from './codes.js';
+import { describeCosigning } from './cosigning.js';
 import { formatCount, formatDate, formatTime, translateKey, translateValue } from './language.js';
-import { ALL_STUDIES } from './payload.js';
+import { resolveStudy } from './outbox.js';
 import { isKeyConfirmedSince, isOutdated, refreshState } from './refresh.js';
 import { getLatestRestore } from './restore.js';
 import { hasForeignRevocation } from './revocations.js';
-import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
+import { createButton, createUserText, renderInto } from './shared/dom.js';
 import { canEnroll, hasStorageFailed, isKeyRemovalPending, updateState } from './store.js';
 import { openGrant } from './view-grant.js';
-import { getStudyTitle } from './view-terms.js';
+import { createBanner, createBenchmarkBanner, formatStudy, getDeviceName } from './view-labels.js';
+import { createRenewalBanner } from './view-renewal.js';
+import { createAmendmentBanner } from './view-studies.js';
 
-export function formatStudy(state, studyId) {
-  if (studyId === ALL_STUDIES) return createElement('span', {}, translateKey('allStudies'));
-  const study = state.studies.find(({ id }) => id === studyId);
-  return createElement('q', {}, createUserText(study ? getStudyTitle(study, state.studies) : String(studyId)));
+// After these rejections of a grant, the patient's decision may still stand.
+const REOPEN_KEYS_BY_REASON = { TERMS_CHANGED: 'showChanges', DEVICE_REMOVED: 'review', REQUEST_EXPIRED: 'review', CLUSTER_VERSION: 'review' };
+
+/** Returns the parameters of a message about a write or its outcome. */
+function describeWrite(state, { studyId, studyTitle, deviceKey, deviceName }) {
+  return deviceKey ? { name: createUserText(deviceName || getDeviceName(state, deviceKey)) } : { study: formatStudy(state, studyId, studyTitle) };
 }
 
-function createBanner(className, headingKey, paragraphs, button) {
-  return createElement('div', { class: `banner ${className}` },
-    button,
-    headingKey && createElement('strong', {}, translateKey(headingKey)),
-    paragraphs.map((paragraph) => createElement('p', {}, paragraph)));
+function createPendingBanner(state, write) {
+  const revocationKey = write.deviceKey ? 'pendingRemoval' : 'pendingRevocation';
+  return createBanner('warning', 'pendingHeading', [translateKey(write.grant ? 'pendingGrant' : revocationKey, describeWrite(state, write))]);
 }
 
-function createOutcomeBanner(state, outcome, index) {
-  const study = formatStudy(state, outcome.studyId);
+function createOutcomeBanner(state, storedOutcome, index) {
+  const outcome = storedOutcome.clusterId && state.identity ? resolveStudy(state, storedOutcome) : storedOutcome;
+  const { study, name } = describeWrite(state, outcome);
   // data-id makes renderInto replace the button, and so its listener, when the outcome changes.
   const dismissButton = createButton(`dismiss-${index}`, 'link', translateKey('close'),
     () => updateState((stored) => { stored.outcomes = stored.outcomes.filter(({ id }) => id !== outcome.id); }), { 'data-id': outcome.id });
+  if (outcome.deviceKey) {
+    return outcome.result === 'SAVED' ? createBanner('success', 'savedHeading', [translateKey('savedRemoval', { name })], dismissButton) :
+      createBanner('error', 'rejectedHeading', [translateValue('deviceRejected.', outcome.result, { name })], dismissButton);
+  }
   if (outcome.result !== 'SAVED') {
-    const reopenButton = outcome.result === 'TERMS_CHANGED' && createButton(`reopen-${index}`, '', translateKey('showChanges'),
+    const reopenKey = outcome.isGrant && REOPEN_KEYS_BY_REASON[outcome.result];
+    const reopenButton = reopenKey && createButton(`reopen-${index}`, '', translateKey(reopenKey),
       () => refreshState().then(() => openGrant(outcome.studyId)), { 'data-id': outcome.id });
     const paragraphs = [translateValue('rejected.', outcome.result, { study }), !outcome.isGrant && translateKey('mayBeInForce'), reopenButton];
-    return createBanner('error', 'rejectedHeading', paragraphs.filter(Boolean), dismissButton);
+    return createBanner('error', 'rejectedHeading', paragraphs, dismissButton);
   }
   // Another browser or the registrar may have reversed the write since.
   const isActive = Boolean(state.audit) && listActiveMandates(state.audit).some(({ studyId }) => affectsStudy(outcome, studyId));
-  const paragraphs = outcome.isGrant ? [translateKey('savedGrant', { study }), translateKey('startSooner')] : [translateKey('savedRevocation', { study }), translateKey('notErased')];
+  const latestEvent = state.audit && listEvents(state.audit).find((event) => affectsStudy(event, outcome.studyId));
+  const paragraphs = outcome.isGrant ? [translateKey('savedGrant', { study }), translateKey('startSooner')] :
+    [translateKey('savedRevocation', { study }), describeCosigning(state, latestEvent), translateKey('notErased')];
   return isActive === outcome.isGrant && createBanner('success', 'savedHeading', paragraphs, dismissButton);
 }
-
-export const createBenchmarkBanner = (state) => state.isBenchmarkCluster && createBanner('error', 'benchmarkHeading', [translateKey('benchmarkNotice')]);
 
 /** Without restoreLoss, as in a browser that was added later, the banner ends with the patient's next grant. */
 function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition, keyProblem, pendingWrites }) {
@@ -58,7 +67,7 @@ function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition, key
     translateKey('restoreNotice', { time: formatTime(restore.timeMs) }),
     ...restoreLoss?.events.map(describeEvent) ?? [],
     restoreLoss?.contributionCount > 0 && translateKey('lostContributions', { count: formatCount(restoreLoss.contributionCount) }),
-  ].filter(Boolean), createButton('dismiss-restore', 'link', translateKey('close'), dismissBanner));
+  ], createButton('dismiss-restore', 'link', translateKey('close'), dismissBanner));
 }
 
 function createInvitationBanner({ identity, audit, keyProblem }, linkCode, linkTimeMs) {
@@ -74,6 +83,8 @@ export function renderStatus(state, linkCode, linkTimeMs) {
   renderInto('status',
     createBenchmarkBanner(state),
     createRestoreBanner(state),
+    createRenewalBanner(),
+    createAmendmentBanner(state),
     state.audit?.closureTimeMs > 0 &&
       createBanner('warning', null, [translateKey('accountClosed', { date: formatDate(state.audit.closureTimeMs) })]),
     isKeyRemovalPending() && createBanner('error', null, [translateKey('keyRemovalPending')]),
@@ -81,8 +92,7 @@ export function renderStatus(state, linkCode, linkTimeMs) {
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
     !canEnroll(state) && linkCode && createInvitationBanner(state, linkCode, linkTimeMs),
     hasForeignRevocation(state) && createBanner('warning', 'pendingHeading', [translateKey('pendingForeignRevocation')]),
-    state.pendingWrites.map((write) => createBanner('warning', 'pendingHeading',
-      [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),
+    state.pendingWrites.map((write) => createPendingBanner(state, write)),
     state.outcomes.map((outcome, index) => createOutcomeBanner(state, outcome, index)),
     state.identity && isOutdated() && createBanner('warning', null, [translateKey('outdated')]));
 }

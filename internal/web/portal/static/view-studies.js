@@ -1,29 +1,27 @@
 // The lists of studies, and the dialog that revokes.
 
-import { affectsStudy, countContributions, getLatestMandate, permitsTerms, sumEarnings } from './audit.js';
+import { countContributions, sumEarnings } from './audit.js';
+import { describeStudy, isJoinable } from './consent-state.js';
 import { openDialog, showStatus } from './dialog.js';
 import { formatCount, formatDate, translateKey, translateValue } from './language.js';
 import { getRoute, showView } from './navigation.js';
 import { ALL_STUDIES } from './payload.js';
 import { isOutdated } from './refresh.js';
-import { isSuspendedMandateRevoked } from './restore.js';
 import { revokeConsent } from './revocations.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { getState } from './store.js';
-import { getDeviceName } from './view-devices.js';
+import { createDeviceStatus, lacksReadyDevice } from './view-device-status.js';
 import { openGrant } from './view-grant.js';
 import { formatEarnings } from './view-history.js';
+import { createBanner, formatDeviceNames, formatStudy, getDeviceName } from './view-labels.js';
 import { filterByQuery, selectPage } from './view-navigation.js';
 import { countRemainingContributions, createStudyPrivacy } from './view-privacy.js';
-import { formatStudy } from './view-status.js';
 import { formatPayment, getSearchText, getStudyTitle } from './view-terms.js';
 
 const BADGE_CLASSES = {
   ACTIVE: 'success', PENDING_GRANT: 'warning', PENDING_REVOCATION: 'warning', SIGNATURE_REQUIRED: 'warning', SUSPENDED: 'warning',
-  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning', EXCLUDED: 'warning',
+  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning', EXCLUDED: 'warning', NO_READY_DEVICE: 'warning',
 };
-
-const isJoinable = (study) => study.state !== 'CLOSED' && !study.isSuspended && !study.lacksOwner;
 
 function openRevocation(studyId) {
   const state = { ...getState() };
@@ -33,31 +31,16 @@ function openRevocation(studyId) {
   });
 }
 
-/** Returns the label of the patient's consent to a study, or undefined if they never joined it. */
-function getConsentState(study, mandate, pendingWrite) {
-  if (pendingWrite?.grant) return 'PENDING_GRANT';
-  if (pendingWrite && (mandate?.state === 'ACTIVE' || pendingWrite.studyId === study.id)) return 'PENDING_REVOCATION';
-  if (mandate?.state !== 'ACTIVE') return mandate?.state;
-  if (study.state === 'CLOSED') return 'CLOSED';
-  const coverage = mandate.coverage ?? (permitsTerms(mandate.scope, study.scope) ? 'COVERING' : 'SIGNATURE_REQUIRED');
-  if (coverage === 'BUDGET_EXHAUSTED' || coverage === 'EXCLUDED') return coverage;
-  if (study.isSuspended) return 'STUDY_SUSPENDED';
-  if (study.lacksOwner) return 'OWNER_INVALID';
-  return coverage === 'COVERING' ? study.inactivity ?? 'ACTIVE' : coverage;
-}
+const awaitsSignature = ({ consentState, canSign }) => consentState === 'SIGNATURE_REQUIRED' && canSign;
 
-function describeStudy(state, study) {
-  const { audit, pendingWrites } = state;
-  const mandate = getLatestMandate(audit, study.id);
-  const pendingWrite = pendingWrites.findLast((write) => affectsStudy(write, study.id));
-  const consentState = getConsentState(study, mandate, pendingWrite);
-  return {
-    study, mandate,
-    consentState: consentState === 'SUSPENDED' && isSuspendedMandateRevoked(state, mandate) ? 'REVOKED' : consentState,
-    isInForce: mandate?.state === 'ACTIVE' || Boolean(pendingWrite?.grant),
-    canRevoke: pendingWrite ? Boolean(pendingWrite.grant) : mandate?.state === 'ACTIVE',
-    canSign: !pendingWrite && isJoinable(study) && !audit.closureTimeMs && !audit.exclusions?.some(({ studyId }) => studyId === study.id),
-  };
+/** Names the first study whose amendment the patient can sign, and counts the others. */
+export function createAmendmentBanner(state) {
+  const [first, ...others] = state.audit ? state.studies.map((study) => describeStudy(state, study)).filter(awaitsSignature) : [];
+  return first && createBanner('warning', 'amendedHeading', [
+    translateKey('amendedNotice', { study: formatStudy(state, first.study.id) }),
+    others.length > 0 && translateKey('otherAmendedCount', { count: formatCount(others.length) }),
+    createButton(`amended-${first.study.id}`, '', translateKey('showChanges'), () => openGrant(first.study.id)),
+  ]);
 }
 
 function createStudyButtons({ study, mandate, consentState, canRevoke, canSign }) {
@@ -82,15 +65,17 @@ function createStudyCard(state, entry) {
   const maxCount = mandate ? count + countRemainingContributions(state.audit, study, mandate) : Infinity;
   const totals = { count: formatCount(count), maxCount: formatCount(maxCount), amount: formatEarnings(sumEarnings(mandates)) };
   const totalsKey = Number.isFinite(maxCount) ? 'limitedStudyTotals' : 'studyTotals';
-  const deviceNames = mandate?.state === 'ACTIVE' && mandate.deviceKeys.map((key) => getDeviceName(state, key)).join(', ');
+  const deviceNames = mandate?.state === 'ACTIVE' && formatDeviceNames(state, mandate.deviceKeys);
+  const badgeState = consentState === 'ACTIVE' && lacksReadyDevice(mandate) ? 'NO_READY_DEVICE' : consentState;
   return createElement('article', { id: `study-${study.id}`, class: 'card stack' },
     createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
-    consentState && createElement('p', { class: `badge ${BADGE_CLASSES[consentState] ?? ''}` },
-      translateValue('state.', consentState, { date: mandate && formatDate(mandate.expiryMs) })),
+    consentState && createElement('p', { class: `badge ${BADGE_CLASSES[badgeState] ?? ''}` },
+      translateValue('state.', badgeState, { date: mandate && formatDate(mandate.expiryMs) })),
     sparesOpenRound(entry) && createElement('p', { class: 'muted' }, translateKey('openRoundNotice')),
     !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
     createElement('p', { class: 'muted' }, mandate ? translateKey(state.audit.omitsContributions ? 'contributionsUnavailable' : totalsKey, totals) : formatPayment(study.scope)),
-    deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: createUserText(deviceNames) })),
+    deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: deviceNames })),
+    consentState === 'ACTIVE' && mandate.deviceKeys.map((key) => createDeviceStatus(mandate, key, getDeviceName(state, key))),
     createStudyPrivacy(state.audit, study, mandate),
     createStudyButtons(entry));
 }
@@ -112,7 +97,8 @@ function createStudyList(state, view, entriesByView, emptyKey) {
 
 export function renderStudies(state) {
   const entries = state.audit ? state.studies.map((study) => describeStudy(state, study)) : [];
-  const ownEntries = entries.filter(({ consentState }) => consentState).sort((first, second) => second.isInForce - first.isInForce);
+  const ownEntries = entries.filter(({ consentState }) => consentState)
+    .sort((first, second) => awaitsSignature(second) - awaitsSignature(first) || second.isInForce - first.isInForce);
   const openEntries = entries.filter(({ consentState, study }) => !consentState && isJoinable(study) && !state.audit.closureTimeMs)
     .sort((first, second) => Boolean(first.study.inactivity) - Boolean(second.study.inactivity));
   const entriesByView = { own: ownEntries, find: openEntries };

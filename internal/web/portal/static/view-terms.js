@@ -4,6 +4,7 @@ import { formatCount, formatIdentifier, formatMoney, getLanguage, translateKey, 
 import { createElement, createUserText } from './shared/dom.js';
 import { formatEpsilon, UNITS_PER_RHO } from './shared/privacy.js';
 import { getStudyTerms, selectText } from './terms.js';
+import { describeSamples } from './view-samples.js';
 
 const MIN_RANGE_LENGTH = 4;
 const TITLE_COLLATOR = new Intl.Collator('en', { sensitivity: 'base', ignorePunctuation: true });
@@ -51,16 +52,36 @@ function createColumnList(columns) {
 }
 
 /** A label is only the researcher's description, so the column that the device compares follows it. */
-function describeCriteria({ criteria }, { columnLabels }) {
+function describeCriteria({ criteria, declarations }, { columnLabels }) {
+  const isDate = (column) => declarations.some(({ names, type }) => type === 'date' && names.includes(column));
+  const formatDay = (date) => new Date(date).toLocaleDateString(getLanguage(), { dateStyle: 'long', timeZone: 'UTC' });
   const createItem = ({ column, operator, value }, index) => createElement('li', {},
-    translateValue('criterion.', operator, {
-      column: columnLabels[index] ? createUserText(columnLabels[index]) : createLiteral(column), operator, value: createLiteral(value),
+    translateValue(isDate(column) ? 'dateCriterion.' : 'criterion.', operator, {
+      column: columnLabels[index] ? createUserText(columnLabels[index]) : createLiteral(column), operator, value: isDate(column) ? formatDay(value) : createLiteral(value),
     }),
     columnLabels[index] && createColumnList([column]));
   return criteria.length > 0 && [
     createElement('ul', {}, criteria.map(createItem)),
     createElement('p', {}, translateKey('criteriaNotice')),
   ];
+}
+
+function describeDeclaration({ names, type, unit, values, min, max, missingCodes, decimalSeparator, hasExactName }) {
+  const createLiterals = (texts) => createElement('span', {}, texts.map((text, index) => [index > 0 && ' ', createLiteral(text)]));
+  const formatBound = (bound) => bound.toLocaleString(getLanguage(), { maximumSignificantDigits: 17 });
+  const sentences = [
+    translateKey(`columnType.${type}`, { values: createLiterals(values) }),
+    unit && translateKey('columnUnit', { unit: createLiteral(unit) }),
+    min < max && translateKey('columnBounds', { min: formatBound(min), max: formatBound(max) }),
+    missingCodes.length > 0 && translateKey('columnMissingCodes', { codes: createLiterals(missingCodes) }),
+    decimalSeparator && translateKey('columnDecimalSeparator', { separator: createLiteral(decimalSeparator) }),
+    hasExactName && translateKey('columnExactName'),
+  ];
+  return createElement('li', {}, createColumnList(names), sentences.filter(Boolean).map((sentence) => [sentence, ' ']));
+}
+
+function describeDeclarations({ declarations }) {
+  return declarations.length > 0 && createElement('ul', {}, declarations.map(describeDeclaration));
 }
 
 function describePrivacy({ budget, charge }) {
@@ -82,8 +103,10 @@ function describeTerms(terms, text) {
     purpose: [createLabel(text.purposeLabel, terms.purpose), text.purposeLabel && [' ', createLiteral(terms.purpose)]],
     fields: createElement('ul', {}, terms.fields.map(({ name, columns }, index) =>
       createElement('li', { 'data-field': name }, createLabel(text.fieldLabels[index], name), createColumnList(columns)))),
+    samples: describeSamples(terms),
     uses: translateKey('usesNotice'),
     criteria: describeCriteria(terms, text),
+    declarations: describeDeclarations(terms),
     protection: describePrivacy(terms),
     minContributors: terms.minContributorCount &&
       translateKey(terms.minContributorCount === 1 ? 'singleContributorNotice' : 'minContributorsNotice', { count: formatCount(terms.minContributorCount) }),
@@ -94,6 +117,7 @@ function describeTerms(terms, text) {
 /** extraItems has further contents by message key. The caller shows the title. */
 export function createTermsList(terms, extraItems = {}) {
   const items = { ...describeTerms(terms, selectText(terms, getLanguage())), studyTitle: null, ...extraItems };
+  items.declarations &&= createElement('details', {}, createElement('summary', {}, translateKey('declarationsNotice')), items.declarations);
   return createElement('dl', {}, Object.entries(items).filter(([, content]) => content).map(([key, content]) =>
     [createElement('dt', {}, translateKey(key)), createElement('dd', {}, content)]));
 }

@@ -96,3 +96,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: The leader has no connection with 1 gateways.}
+
+  - name: a detachment, as the leader sees it, and a replica without an archive
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_archive_attached{instance="a"}', values: 1 1 0x12}
+      - {series: 'fedfence_ledger_archive_attached{instance="b"}', values: 0 0 1x12}
+      - {series: 'fedfence_ledger_archive_lag_seconds{instance="a"}', values: 0 0 60+60x12}
+      - {series: 'fedfence_ledger_archive_configured{instance="a"}', values: 1x14}
+      - {series: 'fedfence_ledger_archive_configured{instance="b"}', values: 0x14}
+      - {series: 'fedfence_replica_leader{instance="a"}', values: 1x14}
+    alert_rule_test:
+      - {alertname: FedfenceArchiveDetached, eval_time: 1m}
+      - alertname: FedfenceArchiveDetached
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The log archive is not attached, so acknowledged writes may be only on the replicas' disks."}
+      - alertname: FedfenceArchiveSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Records wait more than 0.5 s for the log archive.}
+      - alertname: FedfenceArchiveFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b cannot use the log archive. 'fedfence status' says why."}
+
+  - name: an archive that was never verified
+    interval: 4m
+    input_series:
+      - {series: fedfence_ledger_archive_verified_timestamp_seconds, values: -4000000x400}
+      - {series: fedfence_ledger_archive_configured, values: 1x400}
+    alert_rule_test:
+      - {alertname: FedfenceArchiveUnverified, eval_time: 23h}
+      - alertname: FedfenceArchiveUnverified
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "'fedfence archive verify' has not succeeded for 35 days, or never has."}

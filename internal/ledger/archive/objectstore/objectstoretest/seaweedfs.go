@@ -37,6 +37,8 @@ type Bucket struct {
 	// ErrorCodes maps the name of an object to the code of a 403 for each read of it.
 	ErrorCodes      sync.Map
 	DownloadedBytes atomic.Int64
+	// ProxyStatus, unless 0, is the status of a plain text response with which the proxy answers every request itself.
+	ProxyStatus atomic.Int32
 
 	t      *testing.T
 	client *minio.Client
@@ -76,7 +78,13 @@ func StartSeaweedFS(t *testing.T) *Bucket {
 	b := &Bucket{Settings: settings, t: t, client: client}
 	proxy := httputil.NewSingleHostReverseProxy(client.EndpointURL())
 	proxy.ModifyResponse, proxy.ErrorLog = b.modifyResponse, log.New(io.Discard, "", 0)
-	front := httptest.NewServer(proxy)
+	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if status := int(b.ProxyStatus.Load()); status != 0 {
+			http.Error(writer, http.StatusText(status), status)
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
 	t.Cleanup(front.Close)
 	b.Settings.Endpoint, b.Settings.LocalDays = front.URL, new(uint16(0))
 	return b

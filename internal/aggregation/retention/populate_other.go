@@ -1,0 +1,5 @@
+//go:build !linux
+
+package retention
+
+func populatePages([]byte) {}

@@ -1,0 +1,62 @@
+package rotation
+
+// Histogram counts a study's covered patients by turn count. It needs no fractions of scores, because they are uniform.
+type Histogram struct {
+	minTurnCount uint32
+	// buckets[i] counts the patients with minTurnCount+i turns.
+	buckets      []bucket
+	coveredCount int64
+}
+
+type bucket struct{ patientCount, selectedCount int64 }
+
+// NewHistogram returns an empty Histogram for the round after that of previous.
+func NewHistogram(previous Plan) *Histogram { return &Histogram{minTurnCount: previous.MinTurnCount} }
+
+// AddPatient counts a covered patient. wasSelected is set if the previous round selected the patient.
+func (h *Histogram) AddPatient(turnCount uint32, wasSelected bool) {
+	index := int(max(turnCount, h.minTurnCount) - h.minTurnCount)
+	if missingCount := index + 1 - len(h.buckets); missingCount > 0 {
+		h.buckets = append(h.buckets, make([]bucket, missingCount)...)
+	}
+	h.coveredCount++
+	h.buckets[index].patientCount++
+	if wasSelected {
+		h.buckets[index].selectedCount++
+	}
+}
+
+// findAnchor returns the score above minTurnCount that topCount patients exceed, or the lowest score if there are fewer.
+func (h *Histogram) findAnchor(topCount int64) Turns {
+	remainingCount, index := min(topCount, h.coveredCount), len(h.buckets)-1
+	for ; remainingCount > h.buckets[index].patientCount; index-- {
+		remainingCount -= h.buckets[index].patientCount
+	}
+	return Turns(index+1)*OneTurn - Turns(remainingCount)*OneTurn/Turns(h.buckets[index].patientCount)
+}
+
+// countActive returns the number of patients whose scores exceed minTurnCount by more than threshold, the sum of
+// those differences, and the number of the other patients whom the previous round selected.
+func (h *Histogram) countActive(threshold Turns) (activeCount, scoreSum, inactiveSelectedCount float64) {
+	for index, b := range h.buckets {
+		activeFraction := min(max(Turns(index+1)*OneTurn-threshold, 0), OneTurn).toFloat()
+		activeCount += activeFraction * float64(b.patientCount)
+		scoreSum += activeFraction * float64(b.patientCount) * (float64(index+1) - activeFraction/2)
+		inactiveSelectedCount += (1 - activeFraction) * float64(b.selectedCount)
+	}
+	return activeCount, scoreSum, inactiveSelectedCount
+}
+
+// computeLevel returns the mean score of the active patients or else minLevel, and the turns that each of them gets per round.
+// Patients far behind the most frequent ones are inactive, so that devices that have left do not stop the others.
+// coveredCount and cohortSize must be positive.
+func (h *Histogram) computeLevel(cohortSize int64, minLevel Turns) (level, rate Turns) {
+	const anchorCohortCount, maxActiveLag = 2, 2 * OneTurn
+	base, threshold := Turns(h.minTurnCount)*OneTurn, h.findAnchor(anchorCohortCount*cohortSize)-maxActiveLag
+	activeCount, scoreSum, _ := h.countActive(threshold)
+	// A higher MinTurnCount can make absent patients active again. Neither the level nor the rate may drop for that.
+	level = max(base+Turns(scoreSum/activeCount*float64(OneTurn)), minLevel)
+	activeCount, _, inactiveSelectedCount := h.countActive(max(threshold, level-base-(maxOwedTurnCount-1)*OneTurn))
+	turnsPerRound := max((float64(cohortSize)-inactiveSelectedCount)/max(activeCount, 1), float64(cohortSize)/float64(h.coveredCount))
+	return level, Turns(min(turnsPerRound*float64(OneTurn)+1, float64(OneTurn)))
+}

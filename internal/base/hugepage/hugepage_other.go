@@ -1,0 +1,9 @@
+//go:build !linux
+
+package hugepage
+
+// AdviseExecutable does nothing here.
+func AdviseExecutable() {}
+
+// AdviseHeap does nothing here.
+func AdviseHeap(int) {}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package machine
+
+func readStat([]byte) []byte { return nil }

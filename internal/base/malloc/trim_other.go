@@ -1,0 +1,7 @@
+//go:build !cgo || !linux
+
+package malloc
+
+const hasTrim = false
+
+func trimArenas() {}

@@ -1,0 +1,33 @@
+package testprogram
+
+import (
+	"os"
+	"runtime"
+	"testing"
+)
+
+// SkipIfShort skips a test that takes many seconds.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits tests that take many seconds")
+	}
+}
+
+// SkipUnlessLong skips a long sweep, unless FEDFENCE_LONG_TESTS is set, as in .ci/run.
+func SkipUnlessLong(t testing.TB) {
+	t.Helper()
+	if os.Getenv("FEDFENCE_LONG_TESTS") == "" {
+		t.Skip("set FEDFENCE_LONG_TESTS=1 to run this long test")
+	}
+}
+
+var parallelSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+
+// RunInParallel is t.Parallel for a top-level test that starts servers or occupies a core.
+// A package runs one such test per eight cores, because other packages run beside it. The test must have no parallel subtests.
+func RunInParallel(t *testing.T) {
+	t.Parallel()
+	parallelSlots <- struct{}{}
+	t.Cleanup(func() { <-parallelSlots })
+}

@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// successorDirectory has one empty object for each cluster that was restored from an archive. Without it,
+// a second restore would find the log complete again, and revive the mandates that were revoked in the first successor.
+const successorDirectory = "successors"
+
+var errRestoredMeanwhile = errors.New("another command has restored this log meanwhile")
+
+func (s *Sources) listArchives() []*storedLog {
+	return slices.DeleteFunc(slices.Clone(s.logs.logs), func(log *storedLog) bool { return log.archive == nil })
+}
+
+func (f Findings) checkDecision(decision Decision) error {
+	switch {
+	case f.IsServing:
+		return errors.New("a majority of the previous cluster's replicas still serves: stop them, or pass --rehearse")
+	case decision == ReplaceComplete && !f.Verdict.IsComplete:
+		return fmt.Errorf("the log is not complete, so the mandates cannot continue. %s", strings.Join(f.Verdict.Reasons, " "))
+	}
+	return nil
+}
+
+// fenceCluster makes every replica that reaches an archive halt. It then checks that the findings still hold.
+func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision Decision, options RestoreOptions) error {
+	if err := findings.checkDecision(decision); err != nil || len(s.Cluster.RootKey) == 0 {
+		return err
+	}
+	if s.RootPath == "" {
+		return errors.New("clients follow only a successor that the exchange's root has signed: name its root.pem with --root")
+	}
+	root, err := pki.LoadRoot(s.RootPath)
+	if err == nil {
+		err = root.CheckCluster(s.Cluster)
+	}
+	if err != nil || len(s.listArchives()) == 0 {
+		return err
+	}
+	for _, log := range s.listArchives() {
+		if err := log.archive.WriteFence(ctx, root.SignMessage(node.GetFenceMessage(s.ClusterID))); err != nil {
+			return fmt.Errorf("write the fence to %s: %w", log.location, err)
+		}
+	}
+	if err := timeutil.Sleep(ctx, logarchive.FenceDelay); err != nil {
+		return err
+	}
+	for _, log := range s.listArchives() {
+		if end, err := readEnd(ctx, log.archive); err != nil {
+			return err
+		} else if end != log.end {
+			return fmt.Errorf("a replica wrote to %s during the restore, and is fenced now: repeat the command", log.location)
+		}
+	}
+	s.pollSurvivors(ctx, findings, options)
+	return findings.checkDecision(decision)
+}
+
+// recordSuccessor fails if another restore has recorded one since the findings. Of simultaneous restores, at most one passes the second check.
+func (s *Sources) recordSuccessor(ctx context.Context, result *RestoreResult) error {
+	if err := s.checkSuccessors(ctx, result.Cluster); err != nil {
+		return err
+	}
+	for _, log := range s.listArchives() {
+		writer, err := log.archive.OpenWriter(ctx, s.key.DeriveWriterKey(s.ClusterID))
+		if err == nil {
+			err = writer.WriteObject(ctx, successorDirectory+"/"+result.Cluster.ID.String(), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.checkSuccessors(ctx, result.Cluster)
+}
+
+func (s *Sources) checkSuccessors(ctx context.Context, built *protocol.Cluster) error {
+	for _, log := range s.listArchives() {
+		recorded, err := listSuccessors(ctx, log.archive)
+		if err != nil {
+			return err
+		}
+		for _, cluster := range recorded {
+			if cluster != built.ID && !slices.Contains(built.PreviousIDs, cluster) {
+				return fmt.Errorf("%w as cluster %v, so cluster %v must never start: delete its directory", errRestoredMeanwhile, cluster, built.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func listSuccessors(ctx context.Context, archive *logarchive.Reader) (clusters []protocol.ClusterID, _ error) {
+	names, err := archive.ListNames(ctx, successorDirectory)
+	for _, name := range names {
+		var cluster protocol.ClusterID
+		if cluster.UnmarshalText([]byte(name)) == nil {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters, err
+}

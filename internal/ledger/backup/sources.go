@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/archivekey"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// SourceOptions name the sources of a restore or a repair.
+type SourceOptions struct {
+	// Locations are backups, log archives, node directories, ledger exports, and the settings files of buckets.
+	Locations []string
+	// DataDirectories maps a node directory to its data directory, if that is elsewhere.
+	DataDirectories map[string]string
+	// ClusterDirectory is that of the sources' cluster. By default it is one that contains a source, or that made a backup.
+	ClusterDirectory string
+	// RootPath defaults to the root file in ClusterDirectory.
+	RootPath string
+	// ClusterID, unless it is zero, selects another cluster than the latest in the sources.
+	ClusterID protocol.ClusterID
+}
+
+// Sources is what remains of one cluster.
+type Sources struct {
+	// SourceOptions has the defaults filled in. ClusterDirectory and RootPath stay empty if there is none.
+	SourceOptions
+	// Cluster is the latest description in the sources.
+	Cluster *protocol.Cluster
+
+	logs  logSet
+	nodes []*node.Config
+	// bucketPaths are the settings files of stores that may hold evicted history.
+	bucketPaths []string
+	exportPaths []string
+	// servedSuccessors are later clusters of which the sources have data.
+	servedSuccessors []protocol.ClusterID
+	key              *archivekey.PrivateKey
+}
+
+// OpenSources reads only the descriptions and ends of the sources.
+func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
+	s := &Sources{SourceOptions: options}
+	for _, location := range options.Locations {
+		s.ClusterDirectory = cmp.Or(s.ClusterDirectory, findClusterDirectory(location))
+	}
+	if path := provision.GetRootPath(s.ClusterDirectory); s.RootPath == "" && s.ClusterDirectory != "" && hasFile(path) {
+		s.RootPath = path
+	}
+	for _, location := range options.Locations {
+		if err := s.openLocation(ctx, location); err != nil {
+			return nil, fmt.Errorf("source %s: %w", location, err)
+		}
+	}
+	if err := s.selectCluster(); err != nil {
+		return nil, err
+	}
+	return s, s.openExports()
+}
+
+func hasFile(pathElements ...string) bool {
+	_, err := os.Stat(filepath.Join(pathElements...))
+	return err == nil
+}
+
+// findClusterDirectory returns "" if no directory with a certificate authority belongs to the source.
+func findClusterDirectory(location string) string {
+	candidates := []string{filepath.Join(location, ".."), filepath.Join(location, "..", "..")}
+	entries, _ := os.ReadDir(location) // openLocation reports an error.
+	for _, entry := range entries {
+		var cluster protocol.ClusterID
+		if cluster.UnmarshalText([]byte(entry.Name())) == nil {
+			if index, err := loadBackupIndex(location, cluster); err == nil {
+				candidates = append(candidates, index.ClusterDirectory)
+			}
+		}
+	}
+	return cmp.Or(slices.DeleteFunc(candidates, func(directory string) bool { return !hasFile(provision.GetAuthorityPath(directory)) })...)
+}
+
+func (s *Sources) openLocation(ctx context.Context, location string) error {
+	info, err := os.Stat(location)
+	if err != nil {
+		return err
+	}
+	if audit.IsExportFile(location) {
+		s.exportPaths = append(s.exportPaths, location)
+		return nil
+	}
+	if hasFile(location, node.SettingsFileName) {
+		config, err := node.LoadConfig(location)
+		if err == nil {
+			config.DataDirectory = cmp.Or(s.DataDirectories[location], config.DataDirectory)
+			s.nodes = append(s.nodes, config)
+		}
+		return err
+	}
+	logCount := len(s.logs.logs)
+	if hasFile(location, manifestName) {
+		log, err := openUnencryptedLog(location)
+		if err != nil {
+			return err
+		}
+		s.logs.logs = append(s.logs.logs, log)
+	}
+	if err := s.openEncryptedLogs(ctx, location); err != nil || len(s.logs.logs) > logCount {
+		return err
+	}
+	if info.IsDir() {
+		return errors.New("the directory holds no complete backup, no log archive and no node")
+	}
+	s.bucketPaths = append(s.bucketPaths, location)
+	return nil
+}
+
+func (s *Sources) openEncryptedLogs(ctx context.Context, location string) error {
+	backend, err := objectstore.OpenLocation(location)
+	if err != nil {
+		return err
+	}
+	clusters, err := logarchive.ListClusters(ctx, backend)
+	if err != nil {
+		return err
+	}
+	var keyErr error
+	logCount := len(s.logs.logs)
+	for _, cluster := range clusters {
+		// A bucket of evicted history has the same prefixes.
+		if isArchive, err := hasLogObjects(ctx, backend, cluster); err != nil {
+			return err
+		} else if !isArchive {
+			continue
+		}
+		if s.RootPath == "" {
+			return errors.New("it is encrypted: name the exchange's root.pem with --root")
+		}
+		if s.key, err = archivekey.LoadPrivateKey(s.RootPath); err != nil {
+			return err
+		}
+		reader, err := logarchive.New(backend, cluster).OpenReader(ctx, s.key)
+		if errors.Is(err, logarchive.ErrWrongKey) {
+			keyErr = err // Another exchange may share the location.
+			continue
+		} else if err != nil {
+			return err
+		}
+		log, err := openEncryptedLog(ctx, location, reader)
+		if err != nil {
+			return err
+		}
+		s.logs.logs = append(s.logs.logs, log)
+	}
+	if len(s.logs.logs) > logCount {
+		return nil
+	}
+	return keyErr
+}
+
+func hasLogObjects(ctx context.Context, backend objectstore.Backend, cluster protocol.ClusterID) (bool, error) {
+	for _, directory := range []string{"heartbeats", "records", "tail"} {
+		if names, err := backend.ListNames(ctx, cluster.String()+"/"+directory, ""); err != nil || len(names) > 0 {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// selectCluster drops the sources of all but one cluster.
+func (s *Sources) selectCluster() error {
+	var clusters []*protocol.Cluster
+	for _, log := range s.logs.logs {
+		clusters = append(clusters, log.cluster)
+	}
+	for _, config := range s.nodes {
+		clusters = append(clusters, config.GetCluster())
+	}
+	if len(clusters) == 0 && len(s.exportPaths) > 0 {
+		own, err := protocol.LoadCluster(provision.GetClusterPath(s.ClusterDirectory))
+		if err != nil || s.ClusterDirectory == "" {
+			return errors.Join(errors.New("an export does not describe its cluster: name another source, or --previous-cluster"), err)
+		}
+		clusters = append(clusters, own)
+	}
+	if len(clusters) == 0 {
+		return errors.New("no source has records: name a log archive, a backup or the node directory of a replica")
+	}
+	if s.ClusterID == (protocol.ClusterID{}) {
+		s.ClusterID = slices.MaxFunc(clusters, func(a, b *protocol.Cluster) int { return cmp.Compare(len(a.PreviousIDs), len(b.PreviousIDs)) }).ID
+	}
+	for _, cluster := range clusters {
+		s.adoptDescription(cluster)
+	}
+	if s.Cluster == nil {
+		return fmt.Errorf("no source belongs to cluster %v", s.ClusterID)
+	}
+	for _, cluster := range clusters {
+		if slices.Contains(cluster.PreviousIDs, s.ClusterID) {
+			s.servedSuccessors = append(s.servedSuccessors, cluster.ID)
+		} else if cluster.ID != s.ClusterID && !slices.Contains(s.Cluster.PreviousIDs, cluster.ID) {
+			return fmt.Errorf("the sources belong to the clusters %v and %v, of which neither replaced the other", s.ClusterID, cluster.ID)
+		}
+	}
+	if own, err := protocol.LoadCluster(provision.GetClusterPath(s.ClusterDirectory)); err == nil && s.ClusterDirectory != "" {
+		s.adoptDescription(own)
+	}
+	s.logs.logs = slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.cluster.ID != s.ClusterID })
+	// A backup is not authenticated, so it only supplies what the archives lack.
+	s.logs.logs = append(s.listArchives(), slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.archive != nil })...)
+	s.nodes = slices.DeleteFunc(s.nodes, func(config *node.Config) bool { return config.Cluster.ID != s.ClusterID })
+	return nil
+}
+
+func (s *Sources) adoptDescription(cluster *protocol.Cluster) {
+	if cluster.ID == s.ClusterID && (s.Cluster == nil || cluster.Sequence >= s.Cluster.Sequence) {
+		s.Cluster = mergeTrust(cluster, cmp.Or(s.Cluster, cluster))
+	}
+}

@@ -1,0 +1,40 @@
+# On a saturated link, rounds are late and lose accepted updates
+
+- **Status:** the traced cause is fixed. Losses on a saturated link remain open where the servers also lack CPU time
+- **Found by:** `link_overload.json`, whose servers and devices share 100 Mbit/s, in the [runs before the release](../measurements/release-workloads.md).
+- **Symptom:** No fault is injected, but the first versions of 4 or 5 studies lack acknowledged updates, against invariant 13. The coordinators log a loss. No revoked update was published.
+
+  The three runs followed each other closely, on the same 6 cores.
+
+  | Build | Updates on time | Rounds on time | Publish p99 | Longest write | Violations |
+  | --- | --- | --- | --- | --- | --- |
+  | This one | 1,283 | 2.8% | 28 s | 40 s | 5 |
+  | This one | 1,382 | 5.6% | 29 s | 32 s | 4 |
+  | 1716145b | 108,633 | 100% | 0.17 s | 0.7 s | 0 |
+- **Cause:** The link's limit never engaged. A delay counted as a queue only after two further rises of the round trip, or with many retransmissions.
+  A log of each sample showed the queue filling in two steps, to 44 and 116 ms, and then staying at 135 ms with 1 to 3% of the handshakes retransmitted. That passed for [distant devices](round-trip-difference-read-as-congestion.md).
+  1716145b has the same detector. Its queue probably fills more slowly, which was not measured. Devices then retried, calls between servers timed out, and a coordinator that heard from no other aggregator published its own share.
+- **Wrong guess:** That the mirrors' copies, which the limit does not count, overfilled the link. With the limit engaged, the build was stable.
+- **Fix:** A delay of the handshakes also counts as a queue while heartbeats to the ledger take 50 ms longer than usual. The distance to a replica does not change with the devices that connect.
+  One rise instead of two would not cover a queue that fills in one step. A pause of the downloads as a probe would cost distant devices their cohorts. Neither was built.
+- **Measured:** Several runs at once, each in its own namespace. The short copy has 50 s.
+
+  | Build | Workload | Runs | Result |
+  | --- | --- | --- | --- |
+  | Before | Short copy, 4 to 8 cores | 7 | 1 collapsed |
+  | Before, with the evidence from rises disabled | Short copy, 4 or 5 cores | 5 | 4 collapsed, with at most 7% of the rounds on time |
+  | First fix, with the same disabled | Short copy, 4 or 5 cores | 7 | None collapsed. One had 14 of 15 rounds on time, and failed |
+  | First fix | Short copy, 4 cores | 3 | All pass |
+  | First fix | Unchanged, 6 cores | 5 | All pass, with 46,808 to 49,931 updates and a revocation p99 of 447 to 583 ms |
+  | Second fix, with the evidence from rises disabled | Short copy, 4 cores | 5 | Every round on time. Two failed, with a revocation p99 of 1.1 and 1.2 s |
+  | Second fix | Unchanged, 6 cores, generator lag of 0.6 to 11 s in this and the next two rows | 5 | All failed, with 86 to 93% of the rounds on time, and 48,869 to 57,315 updates |
+  | Second fix | Unchanged, 5 cores, while the host withheld 46% of the CPU time | 3 | All failed, with 58 to 68% on time |
+  | First fix | The same, at the same time | 3 | All failed, with 53 to 58% on time |
+- **The second fix:** A tester, a model, paused one replica for 50 to 250 ms every 50 to 300 ms on an idle link. The first fix then left a distant study 130 to 317 of its 600 devices.
+  Subtracting the heartbeats' deviation restored 603 in both of two runs. That rests on real processes only: no unit test covers the subtraction, and the unchanged workload has not run with it on a quiet host.
+  With the first fix, the tester's copies of 90 s passed at scale 0.4 on 40 Mbit/s. At scale 0.2 on 12 Mbit/s they failed, as 1716145b did.
+- **What remains:** Four of the eleven runs on the starved host, two with each fix, still lacked acknowledged updates (invariant 13). That is not traced, and has no expected-failure test.
+  Probably a coordinator heard from neither other aggregator in time, which P10 does not cover. 1716145b did not run under those conditions.
+- **Cost:** The link carries under half of 1716145b's 108,633 updates. Each update crosses it again to its mirror, which explains a part; the rest was not traced.
+  Heartbeats that are slow for another reason can limit the cohorts while more distant devices than usual connect. A link that no heartbeat shares still depends on the earlier evidence.
+- **Test:** `TestQueueThatFillsWithinOneSampleIsCongestionIfItDelaysHeartbeats`. The workload runs in a network namespace whose loopback has `tc qdisc add dev lo root tbf rate 100mbit burst 256k latency 50ms` and an MTU of 9,000.

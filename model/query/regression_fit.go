@@ -1,0 +1,252 @@
+package query
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/stat/distuv"
+)
+
+// Values of Fit.Family.
+const (
+	FamilyLinear   = "linear"
+	FamilyLogistic = "logistic"
+	FamilyHazard   = "hazard"
+)
+
+// Fit is the result of a Regression.
+type Fit struct {
+	Family string `json:"family"`
+	// HasConverged is false if Start was too far from the optimum for one step. The estimates and their intervals are then unreliable.
+	HasConverged bool `json:"converged"`
+	// IsClustered marks standard errors that allow for correlated records within a device.
+	IsClustered bool `json:"clustered"`
+	// Coefficients begin with the intercept, except in FamilyHazard.
+	Coefficients []Coefficient `json:"coefficients"`
+}
+
+// Coefficient is per unit of its column, or for a category against the first.
+// It has only a Name if the columns are collinear, or if too few records exist for it.
+type Coefficient struct {
+	Name string `json:"name"`
+	*Interval
+	StandardError *float64 `json:"standard_error,omitempty"`
+	PValue        *float64 `json:"p_value,omitempty"`
+	// Ratio is the odds ratio or the hazard ratio.
+	Ratio *Interval `json:"ratio,omitempty"`
+}
+
+// newtonStep solves the sums of a Regression, in its standardized units. journal/decisions/inference.md derives its rules.
+type newtonStep struct {
+	score, step []float64
+	// inverse is that of the information matrix, whose eigenvalues are raised to its noise.
+	// unresolved projects onto those directions, or without noise onto the collinear ones.
+	inverse, unresolved *mat.SymDense
+	// scoreProducts is nil under a RecordLimit.
+	scoreProducts                      *mat.SymDense
+	scoreVariance, informationVariance float64
+	// totalInformation is the sum of the intercepts' information.
+	totalInformation, dispersion float64
+	designEffect                 float64
+	interceptCount               int
+	// slopeNorm is the L2 norm of the slopes after the step.
+	slopeNorm float64
+}
+
+func (r *Regression) solveSums(sums []noisySum) *newtonStep {
+	size, interceptCount := len(r.Start), r.countIntercepts()
+	s := &newtonStep{
+		score: make([]float64, size), step: make([]float64, size), inverse: mat.NewSymDense(size, nil), unresolved: mat.NewSymDense(size, nil),
+		scoreVariance: sums[0].scaleSum(1 / r.ScoreGain).variance, informationVariance: sums[0].scaleSum(1 / r.InformationGain).variance,
+		designEffect: r.computeDesignEffect(), interceptCount: interceptCount,
+	}
+	readValue := func(gain float64) (value float64) {
+		value, sums = sums[0].value/gain, sums[1:]
+		return value
+	}
+	readMatrix := func(gain float64, diagonalSize int) *mat.SymDense {
+		matrix := mat.NewSymDense(size, nil)
+		for row := range size {
+			for column := row; column < size; column = max(column+1, diagonalSize) {
+				matrix.SetSym(row, column, readValue(gain))
+			}
+		}
+		return matrix
+	}
+	for i := range s.score {
+		s.score[i] = readValue(r.ScoreGain)
+	}
+	information, dispersionSum := readMatrix(r.InformationGain, interceptCount), readValue(r.InformationGain)
+	if !r.isBounded() {
+		s.scoreProducts = readMatrix(r.ScoreGain*r.ScoreGain, 0)
+	}
+	for i := range interceptCount {
+		s.totalInformation += information.At(i, i)
+	}
+	minEigenvalue := math.Sqrt(s.informationVariance * float64(2+size-interceptCount))
+	if !(noisySum{value: s.totalInformation, variance: float64(interceptCount) * s.informationVariance}).isSignificant() {
+		minEigenvalue = math.Inf(1)
+	}
+	s.invertInformation(information, minEigenvalue)
+	mat.NewVecDense(size, s.step).MulVec(s.inverse, mat.NewVecDense(size, s.score))
+	s.slopeNorm = floats.Norm(floats.AddTo(make([]float64, size), r.Start, s.step)[interceptCount:], 2)
+	switch noise := math.Sqrt(s.informationVariance); {
+	case !r.isLinear():
+		s.dispersion = min(max(dispersionSum, noise)/s.totalInformation, 1)
+	case r.isBounded():
+		s.dispersion = max(dispersionSum, noise) / s.totalInformation
+	default:
+		s.dispersion = max(dispersionSum-floats.Dot(s.score, s.step), 0) / (s.totalInformation - float64(size))
+	}
+	return s
+}
+
+func (s *newtonStep) invertInformation(information *mat.SymDense, minEigenvalue float64) {
+	const minRelativeEigenvalue = 1e-11
+	var eigen mat.EigenSym
+	var vectors mat.Dense
+	if !eigen.Factorize(information, true) {
+		for i := range s.step {
+			s.unresolved.SetSym(i, i, 1)
+		}
+		return
+	}
+	eigen.VectorsTo(&vectors)
+	for i, value := range eigen.RawValues() {
+		isResolved := value > max(minEigenvalue, minRelativeEigenvalue*slices.Max(eigen.RawValues()))
+		if isResolved || minEigenvalue > 0 {
+			s.inverse.SymRankOne(s.inverse, 1/max(value, minEigenvalue), vectors.ColView(i))
+		}
+		if !isResolved {
+			s.unresolved.SymRankOne(s.unresolved, 1, vectors.ColView(i))
+		}
+	}
+}
+
+// hasConverged requires, without noise, a step below a tenth of a standard error. With noise, the step's
+// error of the second order must be below half of one, or else noise must explain the whole score.
+func (s *newtonStep) hasConverged() bool {
+	const maxStep, maxRemainder, remainderFactor, noiseLevel = 0.1, 0.5, 0.5, 0.99
+	size, decrement := float64(len(s.score)), floats.Dot(s.score, s.step)
+	if s.inverse.Trace() == 0 {
+		return false
+	} else if s.scoreVariance == 0 {
+		return decrement <= maxStep*maxStep*s.dispersion
+	}
+	noiseDecrement := s.scoreVariance * s.inverse.Trace()
+	remainder := remainderFactor * (decrement - noiseDecrement) / math.Sqrt(s.totalInformation)
+	return remainder <= maxRemainder*math.Sqrt(s.dispersion+noiseDecrement/size) ||
+		floats.Dot(s.score, s.score) <= s.scoreVariance*distuv.ChiSquared{K: size}.Quantile(noiseLevel)
+}
+
+// computeVariance returns that of a linear combination of the coefficients, or NaN. clusterCount is 0 for independent records.
+func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) float64 {
+	contrast, influence, maxUnresolvedShare := mat.NewVecDense(len(weights), weights), new(mat.VecDense), 1e-9
+	if s.scoreVariance > 0 {
+		maxUnresolvedShare = 0.5
+	}
+	var unresolvedPart mat.VecDense
+	if unresolvedPart.MulVec(s.unresolved, contrast); mat.Dot(contrast, &unresolvedPart) > maxUnresolvedShare*mat.Dot(contrast, contrast) || !(s.totalInformation > 0 && s.dispersion >= 0) {
+		return math.NaN()
+	}
+	influence.MulVec(s.inverse, contrast)
+	variance := s.designEffect * s.dispersion * mat.Dot(contrast, influence)
+	if clusterCount > 0 {
+		variance = max(variance, mat.Inner(influence, s.scoreProducts, influence)*clusterCount/(clusterCount-1))
+	}
+	if s.scoreVariance > 0 {
+		// An unresolved direction keeps much of its start, whose error the sums do not show. Each slope's
+		// may be that of a strong predictor, or the whole effect of the model, which training spreads over collinear columns.
+		const minStartDeviation = 0.8
+		startDeviation := max(minStartDeviation, s.slopeNorm)
+		slopes := unresolvedPart.RawVector().Data[s.interceptCount:]
+		variance += startDeviation * startDeviation * floats.Dot(slopes, slopes)
+	}
+	// The noise of the information multiplies the distance from the start to the optimum, which is the step without its noise.
+	inverseNorm := mat.Norm(s.inverse, 2)
+	squaredDistance := max(floats.Dot(s.step, s.step)-s.scoreVariance*inverseNorm*inverseNorm, 0)
+	return variance + (s.scoreVariance+s.informationVariance*squaredDistance)*mat.Dot(influence, influence)
+}
+
+func (r *Regression) getFamily() string {
+	switch {
+	case r.isLinear():
+		return FamilyLinear
+	case r.FollowUp == nil:
+		return FamilyLogistic
+	}
+	return FamilyHazard
+}
+
+func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
+	solved, clusterCount := r.solveSums(sums), 0.0
+	fit := &Fit{Family: r.getFamily(), IsClustered: !r.isBounded() && report.ContributorCount > 1 && recordCount.value > float64(report.ContributorCount)}
+	// One step solves least squares from any start.
+	fit.HasConverged, report.Fit = solved.hasConverged() || r.isLinear() && !r.isBounded() && !fit.IsClustered, fit
+	if fit.IsClustered {
+		clusterCount = float64(report.ContributorCount)
+	}
+	var distribution interface {
+		Quantile(probability float64) float64
+		CDF(value float64) float64
+	} = distuv.UnitNormal
+	unit, origin := 1.0, 0.0
+	if r.isLinear() {
+		unit, origin = r.Outcome.Scales[0], r.Outcome.Centers[0]
+		distribution = distuv.StudentsT{Sigma: 1, Nu: max(recordCount.value-float64(len(r.Start)), 1)}
+	}
+	estimates := floats.AddTo(make([]float64, len(r.Start)), r.Start, solved.step)
+	estimateCoefficient := func(name string, weights []float64, offset float64) Coefficient {
+		value, deviation := offset+unit*floats.Dot(weights, estimates), unit*math.Sqrt(solved.computeVariance(weights, clusterCount))
+		if !(deviation < math.MaxFloat32 && math.Abs(value) < math.MaxFloat32) {
+			return Coefficient{Name: name}
+		}
+		margin, statistic := distribution.Quantile(0.975)*deviation, math.Abs(value)/max(deviation, math.SmallestNonzeroFloat32)
+		return Coefficient{Name: name, Interval: &Interval{value, value - margin, value + margin}, StandardError: &deviation, PValue: new(2 * distribution.CDF(-statistic))}
+	}
+	interceptWeights, index := make([]float64, len(r.Start)), r.countIntercepts()
+	for _, predictor := range r.Predictors {
+		for i, scale := range predictor.Scales {
+			name, weights := predictor.Name, make([]float64, len(r.Start))
+			if len(predictor.Categories) > 0 {
+				name = fmt.Sprintf("%s: %s vs %s", name, predictor.Categories[i+1], predictor.Categories[0])
+			}
+			weights[index], interceptWeights[index], index = 1/scale, -predictor.Centers[i]/scale, index+1
+			coefficient := estimateCoefficient(name, weights, 0)
+			if coefficient.Interval != nil && !r.isLinear() {
+				coefficient.Ratio = coefficient.computeExponential()
+			}
+			fit.Coefficients = append(fit.Coefficients, coefficient)
+		}
+	}
+	if interceptWeights[0] = 1; r.FollowUp == nil {
+		fit.Coefficients = slices.Insert(fit.Coefficients, 0, estimateCoefficient("(intercept)", interceptWeights, origin))
+	}
+}
+
+func (f *Fit) listNotes() (notes []string) {
+	if !f.HasConverged {
+		notes = append(notes, "The fit has NOT converged, so these estimates and intervals are unreliable. The same query, as the next version, continues it.")
+	} else {
+		notes = append(notes, "The fit has converged.")
+	}
+	notes = append(notes, "Coefficients are per unit of their column, adjusted for the others, and from the records without a missing value.")
+	if f.IsClustered {
+		notes = append(notes, "Each standard error is the larger of the model's and the one clustered by device.")
+	}
+	return notes
+}
+
+// getShownInterval returns the figure that a paper reports, and its name.
+func (f *Fit) getShownInterval(coefficient Coefficient) (string, *Interval) {
+	switch {
+	case f.Family == FamilyHazard:
+		return "hazard ratio: " + coefficient.Name, coefficient.Ratio
+	case f.Family == FamilyLogistic && coefficient != f.Coefficients[0]:
+		return "odds ratio: " + coefficient.Name, coefficient.Ratio
+	}
+	return "coefficient: " + coefficient.Name, coefficient.Interval
+}
