@@ -98,12 +98,28 @@ func (r *Reader) ListTerms(studyID, firstVersion uint32, limit int) ([]*fedfence
 	return readSnapshot(r, nil, func(s *Snapshot) (list []*fedfencev1.Terms, err error) {
 		// A study that was never approved has no terms in effect.
 		study := s.GetStudy(studyID)
-		for version := max(firstVersion, 1); err == nil && len(list) < limit && consent.IsPublic(study) && version <= study.GetTerms().GetVersion(); version++ {
+		if !consent.IsPublic(study) {
+			return nil, nil
+		}
+		if firstVersion <= 1 {
+			firstVersion, err = findFirstTermsVersion(s, study)
+		}
+		for version := firstVersion; err == nil && len(list) < limit && version <= study.GetTerms().GetVersion(); version++ {
 			list = append(list, new(fedfencev1.Terms))
 			err = schema.ReadMessage(s, schema.GetTermsKey(studyID, version), list[len(list)-1])
 		}
 		return list, err
 	})
+}
+
+// findFirstTermsVersion returns the first version of a public study's terms that was in effect.
+// That is 2 if an amendment replaced version 1 before the first approval, because every such amendment has version 2.
+func findFirstTermsVersion(reader pebble.Reader, study *fedfencev1.Study) (uint32, error) {
+	err := schema.ReadRow(reader, schema.GetTermsKey(study.GetId(), 1), func([]byte) error { return nil })
+	if errors.Is(err, schema.ErrNotFound) && study.GetTerms().GetVersion() > 1 {
+		return 2, nil
+	}
+	return 1, err
 }
 
 // findTermsAt returns the first element of listTermsSince, without reading every later amendment.

@@ -368,7 +368,7 @@ func (m *machine) compareAudits(t require.TestingT, pageSize uint32) {
 	}
 }
 
-// runHistory applies random operations on the studies, with faults in between, and then compares the view and the audits.
+// runHistory applies random operations on the studies, with faults in between, and then compares the view, the audits and the other reads.
 func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
 	m.studies = studies
 	flush := func(t *rapid.T) {
@@ -383,6 +383,7 @@ func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
 	}
 	m.compareView(t)
 	m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
+	m.checkReads(t)
 }
 
 // checkUntilCovered checks batches of random histories until property reports that one has reached the state
