@@ -101,8 +101,10 @@ type Config struct {
 	ClockOffset time.Duration
 	// StallTimeout replaces netconn.StallTimeout on a ledger's port if it is not 0, for tests.
 	StallTimeout time.Duration
-	Metrics      *prometheus.Registry
-	Logger       *slog.Logger
+	// ArchiveTimeout replaces logarchive.DetachTimeout if it is longer, for tests.
+	ArchiveTimeout time.Duration
+	Metrics        *prometheus.Registry
+	Logger         *slog.Logger
 	// ServerList is what the node tells clients of the other servers.
 	ServerList ServerListSource
 

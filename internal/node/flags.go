@@ -25,6 +25,7 @@ type Flags struct {
 	accessLogMiB      uint32
 	routes            []string
 	clockOffset       time.Duration
+	archiveTimeout    time.Duration
 }
 
 // AddFlags defines the flags of a node of the given role in set.
@@ -40,6 +41,8 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 			"`file` to which the noise seeds of a benchmark cluster are appended; no other cluster writes it (default: "+NoiseSeedFileName+" in the node directory)")
 	} else {
 		set.Uint32Var(&flags.accessLogMiB, "access-log-mib", defaultAccessLogMiB, "`size` limit of the access log, for each role of readers")
+		set.DurationVar(&flags.archiveTimeout, "archive-timeout", 0, "longer timeout for the detachment of the log archive, for tests")
+		set.Lookup("archive-timeout").Hidden = true
 	}
 	set.StringVar(&flags.metricsAddress, "metrics-address", "",
 		"`host:port` for /metrics, /healthz, /readyz and /debug/pprof/ over plain HTTP; the host defaults to loopback (default: disabled)")
@@ -82,6 +85,6 @@ func (f *Flags) LoadConfig() (*Config, error) {
 		return nil, errors.New("--access-log-mib is 0, expected at least 1")
 	}
 	config.MetricsAddress = f.metricsAddress
-	config.ClockOffset = f.clockOffset
+	config.ClockOffset, config.ArchiveTimeout = f.clockOffset, f.archiveTimeout
 	return config, nil
 }

@@ -14,7 +14,9 @@ import (
 func TestPatientHasNothingToDoAfterCompleteRestore(t *testing.T) {
 	runInEachEngine(t, func(t *testing.T) {
 		requireEngine(t)
-		e := newExchange(t, clustertest.StartCluster(t, localcluster.Options{LedgerCount: 1, ConfigureDirectory: provision.ConfigureDefaultArchive}))
+		e := newExchange(t, clustertest.StartCluster(t, localcluster.Options{
+			LedgerCount: 1, ConfigureDirectory: provision.ConfigureDefaultArchive, LedgerArguments: []string{"--archive-timeout=1h"},
+		}))
 		s := e.startParticipation()
 		e.WaitUntil("the archive is attached", func() bool {
 			return callLedger[object](e, "status")["log_archive"].(map[string]any)["state"] == "attached"

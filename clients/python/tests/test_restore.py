@@ -22,8 +22,8 @@ def test_open_patients_follow_a_restore(cluster, tmp_path, is_complete):
             directory, aggregator_addresses = target.cluster_file.parent, [reserve_address(stack) for _ in range(2)]
             flags = ["--ledger-address", ledger_address, "--aggregator-address", ",".join(aggregator_addresses)]
             subprocess.check_call([cluster.binary, *arguments, "--cluster", directory, *flags])
-            for role in ("aggregator", "ledger"):
-                command = [cluster.binary, role, "--node", directory / f"nodes/{role}-0"]
+            for role, *node_flags in (["aggregator"], ["ledger", "--archive-timeout=1h"]):
+                command = [cluster.binary, role, "--node", directory / f"nodes/{role}-0", *node_flags]
                 stack.callback((process := stack.enter_context(subprocess.Popen(command))).kill)
             return process
 

@@ -40,12 +40,19 @@ type archivedCluster struct {
 	patient testPatient
 	bucket  *objectstoretest.MockBucket
 	reader  *logarchive.Reader
+	// archiveTimeout is that of the nodes' next start.
+	archiveTimeout time.Duration
 }
 
+// startArchivedCluster returns a cluster that never detaches its archive.
 func startArchivedCluster(t *testing.T) *archivedCluster {
+	return startClusterWithArchiveTimeout(t, time.Hour)
+}
+
+func startClusterWithArchiveTimeout(t *testing.T, timeout time.Duration) *archivedCluster {
 	t.Parallel()
 	bucket := objectstoretest.StartMockBucket(t)
-	c := &archivedCluster{bucket: bucket, testCluster: startCluster(t)}
+	c := &archivedCluster{bucket: bucket, testCluster: startCluster(t), archiveTimeout: timeout}
 	c.createStudy()
 	c.patient = c.addParticipant()
 	location := objectstore.Location{Settings: bucket.Settings}
@@ -68,6 +75,7 @@ func (c *archivedCluster) restartNodes(indexes ...int) {
 	for _, index := range indexes {
 		config, err := node.LoadConfig(provision.GetNodePath(c.Directory, c.Ledgers[index].Name))
 		require.NoError(c.t, err)
+		config.ArchiveTimeout = c.archiveTimeout
 		c.startNode(index, config)
 	}
 	for _, index := range indexes {
@@ -199,6 +207,18 @@ func TestArchiveHasEarlierHistoryAndAccessLogsButNoPlaintext(t *testing.T) {
 	})
 }
 
+// startRunningClock returns a function that measures the time since the call, without the pauses of the process.
+func startRunningClock(t *testing.T) func() time.Duration {
+	var clock timeutil.RunningClock
+	startTime := clock.ReadTime()
+	go func() {
+		for timeutil.Sleep(t.Context(), 25*time.Millisecond) == nil {
+			clock.ReadTime()
+		}
+	}()
+	return func() time.Duration { return clock.ReadTime() - startTime }
+}
+
 func TestFailingArchiveIsDetachedAndAttachedAgain(t *testing.T) {
 	t.Parallel()
 	for name, breakBucket := range map[string]func(*archivedCluster){
@@ -214,11 +234,12 @@ func TestFailingArchiveIsDetachedAndAttachedAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startArchivedCluster(t)
+			c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 			breakBucket(c)
-			startTime := time.Now()
+			startTime, measureRunningTime := time.Now(), startRunningClock(t)
 			position := c.sendRevocation((c.findLeaderIndex() + 1) % replicaCount)
-			require.WithinRange(t, time.Now(), startTime.Add(logarchive.DetachTimeout), startTime.Add(4*time.Second))
+			require.GreaterOrEqual(t, time.Since(startTime), logarchive.DetachTimeout)
+			require.LessOrEqual(t, measureRunningTime(), 4*time.Second)
 			status := c.getArchiveStatus()
 			require.False(t, status.GetState().GetAttached())
 			require.NotEmpty(t, status.GetError())
@@ -233,7 +254,7 @@ func TestFailingArchiveIsDetachedAndAttachedAgain(t *testing.T) {
 }
 
 func TestArchiveStaysAttachedThroughFailovers(t *testing.T) {
-	c := startArchivedCluster(t)
+	c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 	attachPosition := c.getArchiveStatus().GetState().GetChangePosition()
 	for range replicaCount {
 		c.restartNodes(c.findLeaderIndex())
@@ -270,7 +291,7 @@ func TestLeaderRefillsAnArchiveThatHasLostObjects(t *testing.T) {
 }
 
 func TestLeaderWritesNothingAfterRecordsThatItLacks(t *testing.T) {
-	c := startArchivedCluster(t)
+	c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 	name := c.Ledgers[0].Cluster.ID.String() + "/tail/00000000000000001000-00000000000000000001-0000000000000000"
 	c.bucket.AccessObjects(func(objects map[string][]byte) { objects[name] = nil })
 	c.restartNodes(0, 1, 2)
@@ -281,7 +302,7 @@ func TestLeaderWritesNothingAfterRecordsThatItLacks(t *testing.T) {
 }
 
 func TestLeaderWithoutArchiveSettingsDetaches(t *testing.T) {
-	c := startArchivedCluster(t)
+	c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 	for _, config := range c.Ledgers {
 		require.NoError(t, os.Remove(config.ArchivePath))
 	}
@@ -291,16 +312,30 @@ func TestLeaderWithoutArchiveSettingsDetaches(t *testing.T) {
 }
 
 func TestPacksReplaceTailObjects(t *testing.T) {
+	startArchivedCluster(t).requirePackAfterEnrollments(func(int) {})
+}
+
+func TestPacksReplaceTheTailObjectsOfEarlierLeaders(t *testing.T) {
 	c := startArchivedCluster(t)
+	c.requirePackAfterEnrollments(func(batchIndex int) {
+		if batchIndex%20 == 19 {
+			c.restartNodes(c.findLeaderIndex())
+			c.waitUntilServing(0)
+		}
+	})
+}
+
+func (c *archivedCluster) requirePackAfterEnrollments(afterBatch func(batchIndex int)) {
 	early, err := c.reader.ListTail(c.ctx, 0)
-	require.NoError(t, err)
+	require.NoError(c.t, err)
 	// An enrollment's record has more than 80 bytes.
-	for range logarchive.PackBytes / 80 / maxBatchCount {
+	for batchIndex := range logarchive.PackBytes / 80 / maxBatchCount {
 		patients := make([]testPatient, maxBatchCount)
 		for index := range patients {
 			patients[index] = testPatient{c.testCluster, protocol.NewID(), c.patient.key}
 		}
 		c.enrollPatients(patients...)
+		afterBatch(batchIndex)
 	}
 	c.waitUntil(func() (isDeleted bool) {
 		c.bucket.AccessObjects(func(objects map[string][]byte) {
@@ -312,7 +347,7 @@ func TestPacksReplaceTailObjects(t *testing.T) {
 }
 
 func TestFenceInTheArchiveHaltsReplicas(t *testing.T) {
-	c := startArchivedCluster(t)
+	c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 	root, err := pki.LoadRoot(provision.GetRootPath(c.Directory))
 	require.NoError(t, err)
 	runNode := func(index int) error {
@@ -345,7 +380,7 @@ func TestFenceInTheArchiveHaltsReplicas(t *testing.T) {
 }
 
 func TestIdleLedgerDetachesAnArchiveThatItCannotRefill(t *testing.T) {
-	c := startArchivedCluster(t)
+	c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 	c.bucket.SetInterceptor(func(request *http.Request) int {
 		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/models/") {
 			return http.StatusInsufficientStorage
@@ -396,7 +431,7 @@ func (c *archivedCluster) findLastStoredPosition() (position uint64) {
 
 func TestFollowersReportALeaderThatArchivesToAnEmptyMountPoint(t *testing.T) {
 	t.Parallel()
-	c := &archivedCluster{testCluster: startCluster(t)}
+	c := &archivedCluster{testCluster: startCluster(t), archiveTimeout: time.Hour}
 	c.createStudy()
 	c.patient = c.addParticipant()
 	require.NoError(t, provision.ConfigureArchive(c.Directory, objectstore.Location{Directory: t.TempDir()}))

@@ -13,7 +13,7 @@ import (
 )
 
 func TestOnlyAReplayOfAnIntactArchiveCountsAsVerification(t *testing.T) {
-	e, location := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), t.TempDir()
+	e, location := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, LedgerArguments: longArchiveTimeout}), t.TempDir()
 	e.createStudy(e.Researcher, "study")
 	e.waitForStatusText("Log archive: none", true)
 	clustertest.RequireOutput(t, e.Directory, "archive", "configure", "--archive", location)

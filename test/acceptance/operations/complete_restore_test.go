@@ -40,13 +40,16 @@ type archivedExchange struct {
 	addressFlags    []string
 }
 
+// longArchiveTimeout has the arguments of replicas that never detach their archive.
+var longArchiveTimeout = []string{"--archive-timeout=1h"}
+
 func startArchivedExchange(t *testing.T, ledgerCount int) archivedExchange {
 	testprogram.RunInParallel(t)
 	return startExchangeWithArchive(t, ledgerCount, t.TempDir())
 }
 
 func startExchangeWithArchive(t *testing.T, ledgerCount int, location string) archivedExchange {
-	return startExchangeWithOptions(t, ledgerCount, location, localcluster.Options{})
+	return startExchangeWithOptions(t, ledgerCount, location, localcluster.Options{LedgerArguments: longArchiveTimeout})
 }
 
 func startExchangeWithOptions(t *testing.T, ledgerCount int, location string, options localcluster.Options) archivedExchange {
@@ -193,7 +196,8 @@ func (e *exchange) formatRestoreTime() string {
 }
 
 func TestRestoreKeepsNoMandateIfTheLedgerContinuedWithoutItsArchive(t *testing.T) {
-	lost := startArchivedExchange(t, 1)
+	testprogram.RunInParallel(t)
+	lost := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{})
 	p, movedDirectory := lost.enrollAndGrant(), filepath.Join(t.TempDir(), "archive")
 	require.NoError(t, os.Rename(lost.archiveLocation, movedDirectory))
 	lost.changeConsent(new(eventLog), p, true)
@@ -244,7 +248,7 @@ func TestRestoreFromABucketConcludesNothingFromAProxysAnswer(t *testing.T) {
 	require.True(t, clustertest.RequireJSON[restoreOutput](t, directory, arguments...).KeepsMandates)
 
 	// The successor shares the bucket, and a second restore selects its log.
-	second := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory})}
+	second := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout})}
 	second.waitForAttachment()
 	lost.changeConsent(new(eventLog), p, true)
 	second.destroyLedgers()

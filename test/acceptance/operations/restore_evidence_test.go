@@ -23,9 +23,9 @@ import (
 )
 
 // startExchangeWithGateway returns an exchange with a single replica, whose links can be blocked.
-func startExchangeWithGateway(t *testing.T) (_ archivedExchange, gatewayName string) {
+func startExchangeWithGateway(t *testing.T, ledgerArguments ...string) (_ archivedExchange, gatewayName string) {
 	testprogram.RunInParallel(t)
-	e := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{GatewayCount: 1, Proxies: true})
+	e := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{GatewayCount: 1, Proxies: true, LedgerArguments: ledgerArguments})
 	return e, e.ListGateways()[0]
 }
 
@@ -56,7 +56,7 @@ func TestSuspendedSurvivorsConfirmNoSilence(t *testing.T) {
 }
 
 func TestGatewayAsOnlySurvivorConfirmsOnlyAnArchiveWithItsLastWrite(t *testing.T) {
-	lost, _ := startExchangeWithGateway(t)
+	lost, _ := startExchangeWithGateway(t, longArchiveTimeout...)
 	p := lost.enrollAndGrant()
 	lost.killNodes(pki.RoleAggregator)
 	require.NoError(t, lost.PauseNode("ledger-0"))
@@ -185,7 +185,7 @@ func TestRestoredClusterHasItsArchiveAsSoonAsItHasAClusterFile(t *testing.T) {
 
 // An idle ledger commits only every 5 s, so the test ends it 3.5 s after its last commit.
 func TestGatewayAsOnlySurvivorConfirmsTheEndOfAnIdleLedger(t *testing.T) {
-	lost, _ := startExchangeWithGateway(t)
+	lost, _ := startExchangeWithGateway(t, longArchiveTimeout...)
 	lost.killNodes(pki.RoleAggregator)
 	lost.enrollAndGrant()
 	time.Sleep(logarchive.DetachTimeout + 3*logarchive.HeartbeatInterval/2)
@@ -213,7 +213,7 @@ func TestRestoreKeepsTheLeaderPreferenceFromTheArchive(t *testing.T) {
 // The survivors are cut off just before the end, so they do not see the revocation that the archive then loses.
 func TestKnownBugArchiveRolledBackByUnseenWritesIsComplete(t *testing.T) {
 	testprogram.RunInParallel(t)
-	lost := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{Proxies: true})
+	lost := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{Proxies: true, LedgerArguments: longArchiveTimeout})
 	p := lost.enrollAndGrant()
 	require.NoError(t, lost.PauseNode("ledger-0"))
 	_, err := lost.IsolateNodes(lost.ListNodes(pki.RoleAggregator)...)

@@ -406,7 +406,7 @@ func TestWitnessLogRestoresTheLedgerAndTheWitnessFollowsOncePinned(t *testing.T)
 func TestWitnessFollowsTheRestoreOfACompleteLogWithItsCredential(t *testing.T) {
 	previousDirectory, addressFlags := t.TempDir(), planAddressFlags(t, 1, 1)
 	clustertest.RequireOutput(t, previousDirectory, append([]string{"init", "--archive", t.TempDir()}, addressFlags...)...)
-	lost := startWitnessedExchange(t, localcluster.Options{Directory: previousDirectory})
+	lost := startWitnessedExchange(t, localcluster.Options{Directory: previousDirectory, LedgerArguments: longArchiveTimeout})
 	archived := archivedExchange{exchange: lost.exchange}
 	archived.waitForAttachment()
 	p := lost.enrollAndGrant()

@@ -51,7 +51,7 @@ var (
 const (
 	// HeartbeatInterval is the time between a leader's heartbeats.
 	HeartbeatInterval = time.Second
-	// DetachTimeout is how long a record waits for the archive before the leader commits a detachment.
+	// DetachTimeout is how long a record waits for an archive without progress, while the leader runs, before that commits a detachment.
 	DetachTimeout = 2 * time.Second
 	// FenceLease is how long after the start of a read that found no fence a leader may confirm batches.
 	FenceLease = 2 * time.Second

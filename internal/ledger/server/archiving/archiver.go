@@ -62,6 +62,8 @@ type Archiver struct {
 	// archive and key are nil if the node has no archive. As leader, it then only detaches the ledger.
 	archive *logarchive.Archive
 	key     *archivekey.WriterKey
+	// detachTimeout is never below logarchive.DetachTimeout, on which a restore relies.
+	detachTimeout time.Duration
 
 	// storedPosition is the archive's end as this leader last found it, or nil. It is below the announced position after a loss or a change of location.
 	storedPosition atomic.Pointer[uint64]
@@ -72,6 +74,7 @@ type Archiver struct {
 // Open reads the node's archive settings, and looks for the fence once.
 func Open(ctx context.Context, config Config) (*Archiver, error) {
 	a := &Archiver{config: config, ledger: config.Replica.GetLedger(), failures: failureTable{logger: config.Node.Logger}}
+	a.detachTimeout = max(config.Node.ArchiveTimeout, logarchive.DetachTimeout)
 	a.registerMetrics()
 	backend, err := objectstore.OpenLocation(config.Node.ArchivePath)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -40,7 +40,7 @@ func (s *session) writeHeartbeats(ctx context.Context) error {
 }
 
 func (s *session) writeHeartbeat(ctx context.Context) (err error) {
-	startTime, heartbeat := time.Now(), logarchive.Heartbeat{Term: s.term, WallTimeMs: s.config.Node.ReadClock().UnixMilli()}
+	startTime, heartbeat := s.lag.clock.ReadTime(), logarchive.Heartbeat{Term: s.term, WallTimeMs: s.config.Node.ReadClock().UnixMilli()}
 	heartbeat.TimeMs, _ = s.config.Replica.GetLedgerTime()
 	if err := s.config.Replica.ReadBarrier(ctx); err != nil {
 		return err
@@ -61,7 +61,7 @@ func (s *session) writeHeartbeat(ctx context.Context) (err error) {
 	writeContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	// Only an archive that has caught up well within the timeout is attached.
-	if err := s.writer.WriteHeartbeat(writeContext, heartbeat); err != nil || time.Since(startTime) > logarchive.DetachTimeout*3/4 {
+	if err := s.writer.WriteHeartbeat(writeContext, heartbeat); err != nil || s.lag.clock.ReadTime()-startTime > s.detachTimeout*3/4 {
 		return err
 	}
 	return s.attachIfDue(ctx)

@@ -35,17 +35,19 @@ type leadership struct {
 	eventMutex  sync.Mutex
 	eventTime   time.Time
 	attachDelay time.Duration
+	// timeoutStartTime is the running time of the last event, or of the term's start: the previous leader may have written a heartbeat until then.
+	timeoutStartTime time.Duration
 }
 
 func (l *leadership) runUntilDeposed(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
+	l.timeoutStartTime = l.lag.clock.ReadTime()
 	var group sync.WaitGroup
 	if l.archive != nil {
 		group.Go(func() { l.runSessions(ctx) })
 	}
 	group.Go(func() {
-		// The previous leader may have written a heartbeat until now.
-		for delay := logarchive.DetachTimeout; timeutil.Sleep(ctx, delay) == nil; delay = pollInterval {
+		for timeutil.Sleep(ctx, pollInterval) == nil {
 			l.detachIfLate(ctx)
 		}
 	})
@@ -75,7 +77,7 @@ func (l *leadership) runSessions(ctx context.Context) {
 func (l *leadership) detachIfLate(ctx context.Context) {
 	l.eventMutex.Lock()
 	defer l.eventMutex.Unlock()
-	if !l.isAttached() || min(l.measureLag(), time.Since(l.eventTime)) < logarchive.DetachTimeout {
+	if !l.isAttached() || !l.measureLag().exceedsTimeout(l.detachTimeout) || l.lag.clock.ReadTime()-l.timeoutStartTime < l.detachTimeout {
 		return
 	}
 	if time.Since(l.eventTime) > maxAttachDelay {
@@ -111,7 +113,7 @@ func (l *leadership) commitEvent(ctx context.Context, kind fedfencev1.LogArchive
 	} else if rejection := results[0].GetRejection(); rejection != nil {
 		return fmt.Errorf("commit %v: %s", kind, rejection.GetMessage())
 	}
-	l.eventTime = time.Now()
+	l.eventTime, l.timeoutStartTime = time.Now(), l.lag.clock.ReadTime()
 	return nil
 }
 

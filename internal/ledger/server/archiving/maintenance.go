@@ -45,8 +45,9 @@ func (s *session) maintainPacks(ctx context.Context) error {
 		}
 		packedPosition, err := s.packTail(ctx, ranges, confirmedPosition)
 		if err == nil && packedPosition > deletedPosition {
-			s.deleteTail(ctx, deletedPosition, packedPosition)
-			deletedPosition = packedPosition
+			if s.deleteTail(ctx, deletedPosition, packedPosition) == nil {
+				deletedPosition = packedPosition
+			}
 		}
 		return err
 	}
@@ -71,8 +72,12 @@ func (s *session) isTailFull() bool {
 func (s *session) packTail(ctx context.Context, ranges []logarchive.Range, confirmedPosition uint64) (uint64, error) {
 	packs := slices.DeleteFunc(slices.Clone(ranges), func(object logarchive.Range) bool { return !object.IsPack() })
 	packedPosition := logarchive.FindEnd(packs, 0)
-	if s.tailObjectCount.Store(int64(len(ranges) - len(packs))); !s.isTailFull() {
-		return packedPosition, nil
+	s.tailObjectCount.Store(int64(len(ranges) - len(packs)))
+	s.tailBytes.Store(0)
+	// The tail may be that of an earlier session, or of a pass that failed.
+	tail, err := s.readBatch(ctx, packedPosition, s.ledger.GetState().Position, 2*logarchive.PackBytes)
+	if s.tailBytes.Add(int64(countBytes(tail))); err != nil || !s.isTailFull() {
+		return packedPosition, err
 	}
 	s.tailObjectCount.Store(0)
 	s.tailBytes.Store(0)
@@ -90,12 +95,12 @@ func (s *session) packTail(ctx context.Context, ranges []logarchive.Range, confi
 }
 
 // deleteTail deletes the tail objects that end after afterPosition and before packedPosition, once it has read their packs intact.
-// After a failure, as with an access key that may not delete, they only take space.
-func (s *session) deleteTail(ctx context.Context, afterPosition, packedPosition uint64) {
+// It returns the failure of a read, after which the next pass tries again.
+func (s *session) deleteTail(ctx context.Context, afterPosition, packedPosition uint64) error {
 	tail, err := s.archive.ListTail(ctx, max(afterPosition, 1)-1)
 	tail = slices.DeleteFunc(tail, func(object logarchive.Range) bool { return object.Last >= packedPosition })
 	if err != nil || len(tail) == 0 {
-		return
+		return err
 	}
 	ranges, err := s.archive.ListRanges(ctx)
 	for _, pack := range logarchive.SelectCover(slices.DeleteFunc(ranges, func(object logarchive.Range) bool { return !object.IsPack() }), tail[0].First-1) {
@@ -103,11 +108,19 @@ func (s *session) deleteTail(ctx context.Context, afterPosition, packedPosition 
 		if index := slices.IndexFunc(tail, func(object logarchive.Range) bool { return object.Last > pack.Last }); index >= 0 {
 			coveredCount = index
 		}
-		if err != nil || s.archive.CheckObject(ctx, pack.Name) != nil {
-			return
+		if err == nil {
+			err = s.archive.CheckObject(ctx, pack.Name)
 		}
-		tail, err = tail[coveredCount:], s.deleteRanges(ctx, tail[:coveredCount])
+		if err != nil {
+			return err
+		}
+		// After a failure, as with an access key that may not delete, they only take space.
+		if s.deleteRanges(ctx, tail[:coveredCount]) != nil {
+			break
+		}
+		tail = tail[coveredCount:]
 	}
+	return err
 }
 
 func (a *Archiver) deleteRanges(ctx context.Context, ranges []logarchive.Range) error {

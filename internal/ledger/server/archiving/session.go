@@ -23,7 +23,7 @@ type session struct {
 	writer *logarchive.Writer
 	// leaseEndTime is logarchive.FenceLease after the start of the last read that found no fence.
 	leaseEndTime atomic.Pointer[time.Time]
-	// tailObjectCount and tailBytes describe the records that no pack has.
+	// tailObjectCount and tailBytes estimate the records that no pack has, and only trigger a pass of maintainPacks, which measures both.
 	tailObjectCount, tailBytes atomic.Int64
 	hasCaughtUp                bool
 

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -15,39 +13,12 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
-// maxLagSampleCount bounds a lagMeter during a long outage. Beyond it, the lag is an upper bound.
-const maxLagSampleCount = 4096
-
-// lagMeter remembers when it first saw each position that is not archived.
-type lagMeter struct {
-	mutex   sync.Mutex
-	samples []lagSample
-}
-
-type lagSample struct {
-	position uint64
-	time     time.Time
-}
-
 func (a *Archiver) getArchivedPosition() uint64 {
 	return *cmp.Or(a.storedPosition.Load(), new(a.config.Replica.GetArchivedPosition()))
 }
 
-// measureLag returns how long the first record that the archive lacks has waited at this replica.
-func (a *Archiver) measureLag() time.Duration {
-	m := &a.lag
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	appliedPosition, archivedPosition := a.ledger.GetState().Position, a.getArchivedPosition()
-	if count := len(m.samples); count == maxLagSampleCount {
-		m.samples[count-1].position = appliedPosition
-	} else if count == 0 || m.samples[count-1].position < appliedPosition {
-		m.samples = append(m.samples, lagSample{appliedPosition, time.Now()})
-	}
-	if m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.position <= archivedPosition }); len(m.samples) == 0 {
-		return 0
-	}
-	return time.Since(m.samples[0].time)
+func (a *Archiver) measureLag() lag {
+	return a.lag.measureLag(a.ledger.GetState().Position, a.getArchivedPosition())
 }
 
 // task is an activity that fails and recovers independently. The status shows the error of the first that has one.
@@ -99,7 +70,7 @@ func (f *failureTable) getError() error {
 func (a *Archiver) GetStatus() *fedfencev1.LogArchiveStatus {
 	status := &fedfencev1.LogArchiveStatus{State: a.ledger.GetState().LogArchive, ArchivedPosition: a.getArchivedPosition()}
 	if a.archive != nil {
-		status.Location, status.LagMs = strings.ToValidUTF8(a.archive.String(), "?"), a.measureLag().Milliseconds()
+		status.Location, status.LagMs = strings.ToValidUTF8(a.archive.String(), "?"), a.measureLag().age.Milliseconds()
 	}
 	if err := a.failures.getError(); err != nil {
 		status.Error = strings.ToValidUTF8(err.Error(), "?")
