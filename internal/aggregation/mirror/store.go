@@ -93,6 +93,14 @@ func (r *Replicator) hasHolding(matchesOrigin func(process) bool) bool {
 	})
 }
 
+// HoldsCopy reports whether this process retains a copy of the mandate's update in a round.
+func (r *Replicator) HoldsCopy(key RoundKey, mandate uint32) bool {
+	round := r.getOrAddRound(key)
+	round.mutex.Lock()
+	defer round.mutex.Unlock()
+	return slices.ContainsFunc(round.holdings, func(h *holding) bool { return h.mandates.Contains(mandate) })
+}
+
 // ReceiveBatch retains a batch of the named aggregator, whose payloads it reads from payloads.
 // It does not need the view to have reached their rounds.
 func (r *Replicator) ReceiveBatch(senderName string, message *fedfencev1.MirrorBatch, payloads io.Reader) (*fedfencev1.MirrorReply, error) {

@@ -83,6 +83,8 @@ type Aggregator struct {
 	rounds      map[uint32]*round
 	schedules   map[uint32]*studySchedule
 	knownQuotas map[uint32]knownQuota
+	// publishedRounds has those of at least the last resendRetentionTime.
+	publishedRounds map[mirror.RoundKey]*publishedRound
 	// startPosition is the first position of the view.
 	startPosition uint64
 }
@@ -93,6 +95,7 @@ func New(config Config) *Aggregator {
 		config: config, macs: newAuthenticator(config.MACKey, config.Cluster),
 		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
 		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]knownQuota),
+		publishedRounds: make(map[mirror.RoundKey]*publishedRound),
 	}
 	a.replicator = mirror.New(mirror.Config{
 		Name: config.Name, ProcessID: config.ProcessID, View: config.View, Retention: config.Retention,
@@ -110,7 +113,8 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 		return err
 	}
 	for _, mandate := range message.GetEnded() {
-		if r := a.getRound(mandate.GetStudyId()); r != nil {
+		// A version retires the mandates whose budgets it spends, which excludes none of them.
+		if r := a.getRound(mandate.GetStudyId()); r != nil && !r.hasEndedIn(a.config.View.GetStudy(mandate.GetStudyId())) {
 			a.excludeUpdate(r, mandate.GetIndex())
 		}
 		a.replicator.EraseCopies(mandate.GetStudyId(), mandate.GetIndex())
@@ -128,10 +132,8 @@ func (a *Aggregator) discardEndedRounds() {
 	defer a.mu.Unlock()
 	a.startPosition = cmp.Or(a.startPosition, a.config.View.GetPosition(), 1)
 	for studyID, r := range a.rounds {
-		last := a.config.View.GetStudy(studyID).GetLastRound()
-		if last.GetNumber() != r.info.GetNumber() || last.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
-			r.discardUpdates()
-			delete(a.rounds, studyID)
+		if study := a.config.View.GetStudy(studyID); r.hasEndedIn(study) {
+			a.endRoundLocked(studyID, study, r)
 		}
 	}
 }
@@ -162,7 +164,7 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 	r := a.rounds[studyID]
 	if r == nil || r.info.GetNumber() != study.GetLastRound().GetNumber() {
 		if r != nil {
-			r.discardUpdates()
+			a.endRoundLocked(studyID, study, r)
 		}
 		r = newRound(study, a.config.Name, a.config.Retention.NewLog())
 		a.rounds[studyID] = r

@@ -12,6 +12,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -73,7 +74,10 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		r.excludeUpdateLocked(mandate)
 	}
 	r.collected, r.collectedConfirmationTime = r.contributors.Clone(), confirmationTime
-	tally := mergeTallies(key, append(tallies, r.tally.ConvertToProto(key.StudyID, key.Number)))
+	union := roundcount.NewTally()
+	union.AddTallies(append(tallies, r.tally.ConvertToProto(key.StudyID, key.Number))...)
+	tally := union.ConvertToProto(key.StudyID, key.Number)
+	r.acceptedElsewhere = roaring.AndNot(roaring.Or(copies, roaring.AndNot(union.Accepted, union.Excluded)), roaring.Or(r.contributors, r.excluded))
 	response := &fedfencev1.CollectResponse{
 		Copies: consent.MarshalBitmap(copies), Tally: tally,
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),

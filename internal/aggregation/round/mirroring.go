@@ -30,6 +30,9 @@ func (a *Aggregator) confirmUpload(r *round, update mirror.Copy) *protocol.Refus
 	isCovered := a.config.View.CoversMandate(r.info.GetStudyId(), mandate, r.coverage, timeMs)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if outcome != mirror.Unconfirmed {
+		r.confirmed.Add(mandate)
+	}
 	// The version that includes an update also retires a mandate whose budget it spends, so a fresh collection is evidence too.
 	isCovered = isCovered || r.collected.Contains(mandate) && now.Sub(r.collectedConfirmationTime) < view.FreshnessBound
 	if !isFresh || !isCovered || outcome == mirror.Unconfirmed {
@@ -60,7 +63,7 @@ func (a *Aggregator) AdoptCopy(adopted mirror.Copy) bool {
 	if r == nil || r.info.GetNumber() != header.GetRound() || !r.format.IsValidPayloadSize(int(header.GetPayloadSize())) {
 		return false
 	}
-	indicator := r.format.ReadIndicator(adopted.PayloadParts)
+	added := r.newUpdate(header, adopted.PayloadParts)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if _, isAccepted := r.updates[header.GetMandateIndex()]; isAccepted {
@@ -70,7 +73,7 @@ func (a *Aggregator) AdoptCopy(adopted mirror.Copy) bool {
 		return false
 	}
 	r.subtractionCount++ // A coordinator that waits for the adoption reads this as progress.
-	return r.addUpdateLocked(header, retention.WrapBytes(adopted.PayloadParts...), indicator) == nil
+	return r.addUpdateLocked(header, retention.WrapBytes(adopted.PayloadParts...), added) == nil
 }
 
 // AdoptTally implements mirror.Share.

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,10 @@ type round struct {
 	tally *roundcount.Journal
 	// acknowledged are the mandates whose upload this process has acknowledged.
 	acknowledged roaring.Bitmap
+	// confirmed are those whose upload a mirror retains or needs no mirror, also if a stale view has prevented the acknowledgement.
+	confirmed roaring.Bitmap
+	// acceptedElsewhere are the mandates that other aggregators had accepted and not excluded, as known at the last collection.
+	acceptedElsewhere *roaring.Bitmap
 	// collected are the contributors at the last collection, which all covered the round in a view of collectedConfirmationTime.
 	collected                 *roaring.Bitmap
 	collectedConfirmationTime time.Time
@@ -92,6 +97,7 @@ type update struct {
 	weight        uint32
 	scaleExponent uint8
 	indicator     int16
+	checksum      uint32
 	// statisticMagnitude is the magnitude of the update's StatisticChange, or the unlimited record count of an answer.
 	statisticMagnitude float32
 }
@@ -103,37 +109,54 @@ func newRound(study *fedfencev1.Study, aggregatorName string, log *retention.Log
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), tally: roundcount.NewJournal(aggregatorName),
 		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
-		unfinishedTransfers: new(transferSet), collected: roaring.New(),
+		unfinishedTransfers: new(transferSet), collected: roaring.New(), acceptedElsewhere: roaring.New(),
 	}
+}
+
+// newUpdate returns an update without an entry. It reads the whole payload, so the caller holds no lock.
+func (r *round) newUpdate(header *fedfencev1.UpdateHeader, payloadParts [][]byte) update {
+	weight, scaleExponent := header.GetWeight(), uint8(header.GetScaleExponent())
+	return update{
+		weight: weight, scaleExponent: scaleExponent, indicator: r.format.ReadIndicator(payloadParts),
+		checksum: computeChecksum(weight, scaleExponent, payloadParts), statisticMagnitude: header.GetStatisticMagnitude(),
+	}
+}
+
+// hasEndedIn reports whether the round is no longer the open one of study.
+func (r *round) hasEndedIn(study *fedfencev1.Study) bool {
+	last := study.GetLastRound()
+	return last.GetNumber() != r.info.GetNumber() || last.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN
 }
 
 // addUpload is addUpdateLocked for a device's upload. It reports whether the same one was acknowledged before.
 func (r *round) addUpload(header *fedfencev1.UpdateHeader, payload *retention.Buffer, timeMs int64) (isAcknowledged bool, refusal *protocol.Refusal) {
-	indicator := r.format.ReadIndicator(payload.GetParts())
+	added := r.newUpdate(header, payload.GetParts())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.closed {
-		return false, r.refuseRoundClosed(timeMs)
-	}
 	if earlier, ok := r.updates[header.GetMandateIndex()]; ok {
-		// Comparing a rare repetition costs less than hashing every upload.
+		if errors.Is(r.failure, ErrRoundEnded) {
+			return false, refuseEndingRound()
+		}
 		isEqual, err := r.log.IsEntryEqual(earlier.entry, payload)
 		if err != nil {
 			return false, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot read the mandate's earlier update")
 		}
 		if !isEqual || earlier.weight != header.GetWeight() || uint32(earlier.scaleExponent) != header.GetScaleExponent() {
-			return false, newRefusal(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", header.GetRound())
+			return false, refuseConflictingUpdate(header.GetRound())
 		}
 		return r.acknowledged.Contains(header.GetMandateIndex()), nil
 	}
-	if refusal = r.addUpdateLocked(header, payload, indicator); refusal == nil {
+	if r.closed {
+		return false, r.refuseLateUploadLocked(header.GetMandateIndex(), timeMs)
+	}
+	if refusal = r.addUpdateLocked(header, payload, added); refusal == nil {
 		r.countArrivalLocked(timeMs)
 	}
 	return false, refusal
 }
 
 // addUpdateLocked retains the first verified update of a mandate, and adds it to the sum.
-func (r *round) addUpdateLocked(header *fedfencev1.UpdateHeader, payload *retention.Buffer, indicator int16) *protocol.Refusal {
+func (r *round) addUpdateLocked(header *fedfencev1.UpdateHeader, payload *retention.Buffer, added update) *protocol.Refusal {
 	if r.failure != nil {
 		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
 	}
@@ -144,7 +167,7 @@ func (r *round) addUpdateLocked(header *fedfencev1.UpdateHeader, payload *retent
 	if r.sum == nil {
 		r.sum = r.format.NewSum()
 	}
-	added := update{entry, header.GetWeight(), uint8(header.GetScaleExponent()), indicator, header.GetStatisticMagnitude()}
+	added.entry = entry
 	r.updates[header.GetMandateIndex()] = added
 	r.contributors.Add(header.GetMandateIndex())
 	if header.GetIsClipped() {

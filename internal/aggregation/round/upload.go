@@ -2,6 +2,7 @@ package round
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -19,8 +20,8 @@ func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
-	r, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
-	if refusal == nil {
+	r, _, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
+	if refusal == nil && r != nil {
 		r.unfinishedTransfers.addMandate(upload.Mandate)
 	}
 	return a.recordUploadRefusal(&upload, refusal)
@@ -42,18 +43,21 @@ func (a *Aggregator) HandleParsedUpload(header *protocol.Upload, payload *retent
 }
 
 func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
-	r, refusal := a.admitUpload(upload, payload.GetSize())
+	r, published, refusal := a.admitUpload(upload, payload.GetSize())
 	if refusal != nil {
 		return refusal
+	} else if published != nil {
+		signatureRefusal := a.checkSignature(published.info, upload, payload)
+		_, admissionRefusal := a.CheckAdmission() // Verification can wait.
+		return cmp.Or(signatureRefusal, admissionRefusal, published.checkResend(upload, payload.GetParts()))
 	}
 	r.unfinishedTransfers.removeMandate(upload.Mandate)
-	upload.QueryKind = r.info.GetQuery().GetKind()
 	isValid, isClipped := r.format.MeasureNorm(payload.GetParts(), upload.ScaleExponent)
 	if !isValid {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
 	}
-	if !upload.IsAuthentic(a.config.Cluster, payload.GetParts(), a.VerifySignature) {
-		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update, or is absent on a connection that the key has not authenticated")
+	if refusal := a.checkSignature(r.info, upload, payload); refusal != nil {
+		return refusal
 	}
 	statisticMagnitude, err := a.measureStatistics(r, payload.GetParts())
 	if err != nil {
@@ -78,39 +82,67 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	return a.confirmUpload(r, mirror.Copy{Header: header, PayloadParts: payload.GetParts()})
 }
 
-// admitUpload makes every check that does not need the payload's content.
-func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*round, *protocol.Refusal) {
+func (a *Aggregator) checkSignature(info *fedfencev1.Round, upload *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	if upload.QueryKind = info.GetQuery().GetKind(); !upload.IsAuthentic(a.config.Cluster, payload.GetParts(), a.VerifySignature) {
+		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update, or is absent on a connection that the key has not authenticated")
+	}
+	return nil
+}
+
+// admitUpload makes every check that does not need the payload's content. Without a refusal, it returns either an open or a published round.
+func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*round, *publishedRound, *protocol.Refusal) {
 	if _, refusal := a.CheckAdmission(); refusal != nil {
-		return nil, refusal
+		return nil, nil, refusal
 	}
 	device := upload.Key.Fingerprint()
 	if refusal := a.checkTicket(upload, device); refusal != nil {
-		return nil, refusal
+		return nil, nil, refusal
 	}
+	switch study, r := a.getOpenRound(upload.Study); {
+	case r != nil && r.info.GetNumber() == upload.Round:
+		return r, nil, a.checkOpenRound(study, r, upload, device, payloadSize)
+	case upload.Round > study.GetLastRound().GetNumber():
+		return nil, nil, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has not yet seen the round open")
+	}
+	published, refusal := a.screenResend(upload, payloadSize)
+	return nil, published, refusal
+}
+
+func (a *Aggregator) checkOpenRound(study *fedfencev1.Study, r *round, upload *protocol.Upload, device protocol.ID, payloadSize int) *protocol.Refusal {
 	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
-	study, r := a.getOpenRound(upload.Study)
-	if refusal := checkRoundNumber(study, r, upload.Round); refusal != nil {
-		return nil, refusal
+	if timeMs >= r.info.GetCloseTimeMs() {
+		if refusal := a.checkLateUpload(r, upload.Mandate, timeMs); refusal != nil {
+			return refusal
+		}
 	}
-	switch {
-	case timeMs >= r.info.GetCloseTimeMs():
-		return nil, r.refuseRoundClosed(timeMs)
-	case !bytes.Equal(upload.ParentModelHash[:], r.info.GetParentModelHash()):
-		return nil, newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
-	case upload.TermsVersion != r.info.GetTerms().GetVersion():
-		return nil, newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
-	case !r.format.IsValidPayloadSize(payloadSize):
-		return nil, refuseWrongLength(r.format, payloadSize)
-	case upload.Weight == 0 || upload.Weight > r.format.MaxWeight:
-		return nil, newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.format.MaxWeight)
-	case upload.ScaleExponent > r.format.MaxScaleExponent:
-		return nil, newRefusal(protocol.CodeMalformed, "the scale exponent is %d, expected at most %d", upload.ScaleExponent, r.format.MaxScaleExponent)
-	case !a.config.View.AuthorizesDevice(upload.Study, upload.Mandate, device, r.coverage, timeMs):
-		return nil, r.refuseNotCovered(timeMs)
+	if refusal := checkUploadFields(r.info, r.format, upload, payloadSize); refusal != nil {
+		return refusal
+	}
+	switch isAuthorized := a.config.View.AuthorizesDevice(upload.Study, upload.Mandate, device, r.coverage, timeMs); {
+	case !isAuthorized && r.hasEndedIn(a.config.View.GetStudy(upload.Study)):
+		return refuseEndingRound() // The round's version may have spent the mandate's budget.
+	case !isAuthorized:
+		return r.refuseNotCovered(timeMs)
 	case a.isCutOff(study):
-		return nil, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator is cut off from the study's coordinator")
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator is cut off from the study's coordinator")
 	}
-	return r, nil
+	return nil
+}
+
+func checkUploadFields(info *fedfencev1.Round, format tensor.UpdateFormat, upload *protocol.Upload, payloadSize int) *protocol.Refusal {
+	switch {
+	case !bytes.Equal(upload.ParentModelHash[:], info.GetParentModelHash()):
+		return newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", info.GetParentVersion())
+	case upload.TermsVersion != info.GetTerms().GetVersion():
+		return newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, info.GetTerms().GetVersion())
+	case !format.IsValidPayloadSize(payloadSize):
+		return refuseWrongLength(format, payloadSize)
+	case upload.Weight == 0 || upload.Weight > format.MaxWeight:
+		return newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, format.MaxWeight)
+	case upload.ScaleExponent > format.MaxScaleExponent:
+		return newRefusal(protocol.CodeMalformed, "the scale exponent is %d, expected at most %d", upload.ScaleExponent, format.MaxScaleExponent)
+	}
+	return nil
 }
 
 func refuseWrongLength(format tensor.UpdateFormat, payloadSize int) *protocol.Refusal {
@@ -119,18 +151,6 @@ func refuseWrongLength(format tensor.UpdateFormat, payloadSize int) *protocol.Re
 		refusal.Message += fmt.Sprintf(", or %d if it is compact", format.GetCompactPayloadSize())
 	}
 	return refusal
-}
-
-// checkRoundNumber refuses a valid ticket for any round but the open one.
-func checkRoundNumber(study *fedfencev1.Study, open *round, number uint64) *protocol.Refusal {
-	switch {
-	case open != nil && open.info.GetNumber() == number:
-		return nil
-	case number > study.GetLastRound().GetNumber():
-		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has not yet seen the round open")
-	default:
-		return newRefusal(protocol.CodeRoundClosed, "round %d has ended", number)
-	}
 }
 
 // recordUploadRefusal notes, for the round's counts, a refused upload of a selected device. It returns refusal.

@@ -1,0 +1,13 @@
+# A resent upload got a final `round_closed`, although its update was published and paid
+
+- **Status:** fixed at the aggregators that know of the first upload
+- **Found by:** a tester, a model, with the case of this name. It is the likely cause of a failure of `TestOnlyReviewersAndAuditorsLearnMandateIndexes` in CI.
+- **Symptom:** The response to an accepted upload is lost, and the device resends the bytes after the deadline. It got `round_closed`, while the audit listed the update.
+- **Cause:** `admitUpload` and `addUpload` tested the deadline before they looked for the mandate's update, and a round's end discarded everything. An [earlier fix](published-upload-told-round-closed.md) removed only one reason for a missing response.
+- **Fix:** A late upload is first compared with the mandate's update. A published round leaves a CRC-32C of each confirmed update for a minute, and an equal upload gets 200.
+  An aggregator that knows of an update but cannot confirm it, such as the mirror, answers with the retryable `unavailable`.
+- **What failed:** A 200 for every published update broke the simulation's rule that no upload is acknowledged 2 s after its revocation, in 5 of its seeds. Such a resend now gets `unavailable`. A mandate that the version itself retired still gets 200.
+- **What remains:** An aggregator with no record answers `round_closed`: one that has restarted, one that has received neither the copy nor the tally, and any after the minute.
+  The manifest would decide all of these, but aggregators cannot read it. That was not built.
+- **Cost:** One CRC-32C of each payload, and one map entry per update for a minute. Not measured.
+- **Test:** `internal/aggregation/round/resend_test.go`.
