@@ -44,7 +44,7 @@ func (r *replicaBuilder) restoreReplica(ctx context.Context, config *node.Config
 	if err != nil {
 		return err
 	}
-	return replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), r.appliedIndex)
+	return replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), r.appliedIndex)
 }
 
 func (r *replicaBuilder) rebuildReplica(ctx context.Context, config *node.Config) (err error) {

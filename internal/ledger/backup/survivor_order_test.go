@@ -168,7 +168,7 @@ func (s generatedSurvivor) writeReplica(t *testing.T, config *node.Config, entri
 	for _, reference := range lost {
 		require.NoError(t, os.Remove(filepath.Join(stateDirectory, "segments", reference.Hash.String())))
 	}
-	require.NoError(t, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), appliedIndex))
+	require.NoError(t, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), appliedIndex))
 	return modelHashes
 }
 

@@ -11,15 +11,18 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const transferPollInterval = 5 * time.Millisecond
 
 // BootstrapFromState is BootstrapDirectory for a directory that holds a ledger rebuilt from
 // a backup, through appliedIndex. Every replica must hold the same one.
-func BootstrapFromState(fs vfs.FS, directory, name string, members []*v1.Member, appliedIndex uint64) error {
+func BootstrapFromState(fs vfs.FS, directory, name string, cluster protocol.ClusterID, members []*v1.Member, appliedIndex uint64) error {
+	options := newStorageOptions(fs, directory, name)
+	options.Cluster = cluster
 	base := &peerv1.EntryID{Term: statemachine.ReplayTerm, Index: appliedIndex}
-	if err := storage.BootstrapAfterEntry(newStorageOptions(fs, directory, name), members, statemachine.MaxClusterVersion, base); err != nil {
+	if err := storage.BootstrapAfterEntry(options, members, statemachine.MaxClusterVersion, base); err != nil {
 		return fmt.Errorf("bootstrap replica %s: %w", name, err)
 	}
 	return nil

@@ -35,7 +35,7 @@ func startRestoredCluster(t *testing.T, registrarNames []string) *testCluster {
 	}
 	for index, config := range c.Ledgers {
 		require.NoError(t, os.CopyFS(filepath.Join(config.DataDirectory, storage.StateDirectoryName), os.DirFS(stateDirectory)))
-		require.NoError(t, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), appliedIndex))
+		require.NoError(t, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), appliedIndex))
 		c.startNode(index, config)
 	}
 	for index := range replicaCount {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
@@ -169,14 +168,11 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 
 // readCheckpointState asks the copy itself, because a background flush may have added entries to it.
 func (l *Ledger) readCheckpointState(directory string, onCorruption func(error)) (State, error) {
-	options := newPebbleOptions(l.options, onCorruption)
-	options.ReadOnly = true
-	db, err := pebble.Open(directory, options)
+	state, err := readDatabaseState(l.options, directory, onCorruption)
 	if err != nil {
-		return State{}, classifyOpenError(err)
+		return State{}, err
 	}
-	state, err := readState(db)
-	return state, errors.Join(err, db.Close(), l.options.FS.Remove(l.options.FS.PathJoin(directory, lockFileName)))
+	return state, l.options.FS.Remove(l.options.FS.PathJoin(directory, lockFileName))
 }
 
 // RestoreCheckpoint replaces the ledger's state with the checkpoint in directory, whose

@@ -40,8 +40,10 @@ type Identity struct {
 	ReportedPosition uint64 `protobuf:"varint,7,opt,name=reported_position,json=reportedPosition,proto3" json:"reported_position,omitempty"`
 	// The last incarnation in members.json that this directory is known to continue.
 	AncestorIncarnation uint64 `protobuf:"varint,8,opt,name=ancestor_incarnation,json=ancestorIncarnation,proto3" json:"ancestor_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster whose entries the directory holds. Earlier releases did not set it.
+	ClusterId     []byte `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -128,6 +130,13 @@ func (x *Identity) GetAncestorIncarnation() uint64 {
 		return x.AncestorIncarnation
 	}
 	return 0
+}
+
+func (x *Identity) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
 }
 
 type HardState struct {
@@ -440,7 +449,7 @@ var File_fedfence_peer_v1_log_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xbe\x02\n" +
+	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xdd\x02\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12 \n" +
@@ -449,7 +458,9 @@ const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\blog_lost\x18\x05 \x01(\bR\alogLost\x129\n" +
 	"\tadmission\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\x12+\n" +
 	"\x11reported_position\x18\a \x01(\x04R\x10reportedPosition\x121\n" +
-	"\x14ancestor_incarnation\x18\b \x01(\x04R\x13ancestorIncarnation\"K\n" +
+	"\x14ancestor_incarnation\x18\b \x01(\x04R\x13ancestorIncarnation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\fR\tclusterId\"K\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -106,7 +106,7 @@ func createAgedCluster(b *testing.B, dayCount int) string {
 		if index > 0 {
 			cloneDirectory(b, first.DataDirectory, config.DataDirectory)
 		}
-		require.NoError(b, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), appliedIndex))
+		require.NoError(b, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), appliedIndex))
 	}
 	syscall.Sync()
 	return directory

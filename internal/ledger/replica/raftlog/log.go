@@ -16,12 +16,16 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const formatVersion = 1
 
 // ErrCorrupt reports that data which was once durable is damaged or missing.
 var ErrCorrupt = errors.New("raft log is corrupt")
+
+// ErrOtherCluster reports intact data of another cluster than the expected one.
+var ErrOtherCluster = errors.New("the data belongs to another cluster: move it away, and use the data directory that 'init' or 'restore' created for this node")
 
 // FileID is metadata that a copy of a file does not preserve.
 type FileID struct {
@@ -33,6 +37,7 @@ type FileID struct {
 type Options struct {
 	FS           vfs.FS
 	Directory    string
+	Cluster      protocol.ClusterID
 	SegmentBytes int
 	GetFileID    func(path string) (FileID, error)
 	// IgnoresWatermark is for salvaging the intact records of a copy that will never vote.

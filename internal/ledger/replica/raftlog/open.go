@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -47,7 +48,7 @@ func (c *Content) applyRecord(record *peerv1.LogRecord) error {
 
 // Open reads the log in options.Directory, or creates one for the replica name.
 // If the files are a copy, it durably sets Identity.RollbackSuspected.
-// It changes no file if it returns ErrCorrupt.
+// It changes no file if it returns ErrCorrupt or ErrOtherCluster.
 func Open(options Options, name string) (*Log, *Content, error) {
 	log := &Log{options: options, identity: &peerv1.Identity{Name: name}}
 	content := new(Content)
@@ -80,6 +81,9 @@ func (l *Log) loadSegments(content *Content) error {
 	}
 	if tail.continued {
 		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, l.getSegmentNumber()+1)
+	}
+	if storedID := l.identity.ClusterId; len(storedID) > 0 && !bytes.Equal(storedID, l.options.Cluster[:]) {
+		return fmt.Errorf("%s names cluster %x, expected %v: %w", l.options.Directory, storedID, l.options.Cluster, ErrOtherCluster)
 	}
 	if l.identity.Name != expectedName {
 		return fmt.Errorf("%s belongs to replica %q, not to %q", l.options.Directory, l.identity.Name, expectedName)

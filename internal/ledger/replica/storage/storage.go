@@ -48,7 +48,7 @@ type Options struct {
 	// DetectOtherMajority, unless nil, must confirm that a majority serves without this replica before Open
 	// sets unreadable data aside. That data may be intact, and the cluster may be unable to continue without it.
 	DetectOtherMajority func() bool
-	// IgnoresWatermark is that of raftlog.Options.
+	// IgnoresWatermark is that of raftlog.Options. It also accepts a damaged MANIFEST, if the log has the entries that it omits.
 	IgnoresWatermark bool
 	SegmentBytes     int
 	GetFileID        func(path string) (raftlog.FileID, error)
@@ -79,11 +79,12 @@ func (o Options) getPath(names ...string) string {
 
 func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
 	return raftlog.Open(raftlog.Options{
-		FS: o.FS, Directory: o.getPath(LogDirectoryName), SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID, IgnoresWatermark: o.IgnoresWatermark,
+		FS: o.FS, Directory: o.getPath(LogDirectoryName), Cluster: o.Cluster, SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID,
+		IgnoresWatermark: o.IgnoresWatermark,
 	}, o.Name)
 }
 
-// BootstrapMember prepares the directory of one member of a new cluster.
+// BootstrapMember prepares the directory of one member of a new cluster. Without options.Cluster, the first Open sets the cluster ID.
 func BootstrapMember(options Options, members []*v1.Member, clusterVersion uint32) error {
 	return BootstrapAfterEntry(options, members, clusterVersion, nil)
 }
@@ -94,7 +95,9 @@ func BootstrapAfterEntry(options Options, members []*v1.Member, clusterVersion u
 	if err != nil {
 		return err
 	}
-	record.Snapshot = base
+	if record.Snapshot = base; options.Cluster != (protocol.ClusterID{}) {
+		record.Identity.ClusterId = options.Cluster[:]
+	}
 	for _, entry := range record.Entries {
 		entry.Index += base.GetIndex()
 	}
@@ -149,11 +152,22 @@ func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	if s.log, content, err = options.openLog(); err != nil {
 		return nil, err
 	}
-	s.ledger, err = statemachine.Open(statemachine.Options{
+	ledgerOptions := statemachine.Options{
 		FS: options.FS, Directory: options.getPath(StateDirectoryName), Cluster: options.Cluster, PreviousClusters: options.PreviousClusters, Logger: options.Logger,
 		CheckDiskSpace: s.CheckDiskSpace,
-	})
+	}
+	// Opening the ledger deletes the tables that its MANIFEST does not list, so these checks come first.
+	if err := statemachine.VerifyManifest(options.FS, ledgerOptions.Directory); err != nil && !options.IgnoresWatermark {
+		return nil, err
+	}
+	stored, err := statemachine.ReadStoredState(ledgerOptions)
 	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(s.checkLoggedWrites(content, stored.AppliedIndex), s.checkLogContinues(content, stored)); err != nil {
+		return nil, err
+	}
+	if s.ledger, err = statemachine.Open(ledgerOptions); err != nil {
 		return nil, err
 	}
 	if err := s.removeTransfers(); err != nil {
@@ -162,25 +176,36 @@ func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	return content, s.replayContent(content)
 }
 
-func (s *Storage) replayContent(content *raftlog.Content) error {
-	baseIndex := content.Base.GetIndex()
-	if appliedIndex := s.ledger.GetState().AppliedIndex; appliedIndex < baseIndex {
+// checkLogContinues returns an error unless the log, or the snapshot that it names, continues a ledger with state.
+func (s *Storage) checkLogContinues(content *raftlog.Content, state statemachine.State) error {
+	baseIndex, commitIndex := content.Base.GetIndex(), max(content.HardState.GetCommit(), state.AppliedIndex)
+	if state.AppliedIndex < baseIndex {
 		if _, err := s.options.FS.Stat(s.getSnapshotPath(baseIndex)); err != nil {
-			return fmt.Errorf("%w: it ends at index %d and the log begins after index %d", statemachine.ErrCorrupt, appliedIndex, baseIndex)
-		}
-		if err := s.restoreSnapshot(baseIndex); err != nil {
-			return err
+			return fmt.Errorf("%w: it ends at index %d and the log begins after index %d", statemachine.ErrCorrupt, state.AppliedIndex, baseIndex)
 		}
 	}
-	state := s.ledger.GetState()
-	commitIndex := max(content.HardState.GetCommit(), state.AppliedIndex)
 	if commitIndex > content.GetLastIndex() {
 		return fmt.Errorf("%w: it ends at index %d, before the committed index %d", raftlog.ErrCorrupt, content.GetLastIndex(), commitIndex)
 	}
 	if state.AppliedIndex > baseIndex && content.Entries[state.AppliedIndex-baseIndex-1].Term != state.AppliedTerm {
 		return fmt.Errorf("%w: entry %d is not the one that the ledger applied", raftlog.ErrCorrupt, state.AppliedIndex)
 	}
-	_, err := s.RunApplyTask(&core.ApplyTask{Entries: content.Entries[state.AppliedIndex-baseIndex : commitIndex-baseIndex]})
+	return nil
+}
+
+func (s *Storage) replayContent(content *raftlog.Content) error {
+	baseIndex := content.Base.GetIndex()
+	if s.ledger.GetState().AppliedIndex < baseIndex {
+		if err := s.restoreSnapshot(baseIndex); err != nil {
+			return err
+		}
+	}
+	if err := s.storeClusterID(content); err != nil {
+		return err
+	}
+	appliedIndex := s.ledger.GetState().AppliedIndex
+	commitIndex := max(content.HardState.GetCommit(), appliedIndex)
+	_, err := s.RunApplyTask(&core.ApplyTask{Entries: content.Entries[appliedIndex-baseIndex : commitIndex-baseIndex]})
 	return errors.Join(err, s.removeObsoleteSnapshots())
 }
 
