@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -114,7 +115,12 @@ func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) u
 		if err == nil {
 			upload := selection.NewUpload(1, []byte{steps, 0})
 			require.NoError(e.T, device.SignUpload(upload))
-			if err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator)); err == nil {
+			err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator))
+			// The client stops at the round's deadline, with an unknown outcome. A resend learns that outcome.
+			for errors.As(err, new(*client.UnavailableError)) && time.Now().After(selection.GetDeadline()) && e.Context.Err() == nil {
+				err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator))
+			}
+			if err == nil {
 				return selection.ParentVersion
 			}
 		}
