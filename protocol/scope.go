@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"regexp"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -14,10 +15,7 @@ const (
 	MaxCompensation = 1_000_000_000
 )
 
-var (
-	identifierPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_.:-]{0,63}$`)
-	currencyPattern   = regexp.MustCompile(`^[A-Z]{3}$`)
-)
+var currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
 
 // Scope is a use of patient data: what a study asks for or a mandate permits.
 type Scope struct {
@@ -55,8 +53,21 @@ func (s Scope) Validate() error {
 	return nil
 }
 
+// isIdentifier uses no regular expression, because every replica checks each field of each grant in its apply loop.
+func isIdentifier(value string) bool {
+	for index := range len(value) {
+		character := value[index]
+		isLetter := 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z'
+		isDigit := '0' <= character && character <= '9'
+		if !isLetter && (index == 0 || !isDigit && strings.IndexByte("_.:-", character) < 0) {
+			return false
+		}
+	}
+	return len(value) >= 1 && len(value) <= 64
+}
+
 func validateIdentifier(name, value string) error {
-	if !identifierPattern.MatchString(value) {
+	if !isIdentifier(value) {
 		return fmt.Errorf("%s %.80q must begin with a letter and have 1 to 64 letters, digits or characters of \"_.:-\"", name, value)
 	}
 	return nil

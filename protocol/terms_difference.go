@@ -123,7 +123,7 @@ func formatCriteria(criteria []Criterion) string {
 }
 
 func quoteOperand(value string) string {
-	if identifierPattern.MatchString(value) || decimalPattern.MatchString(value) {
+	if isIdentifier(value) || decimalPattern.MatchString(value) {
 		return value
 	}
 	return fmt.Sprintf("%q", value)
