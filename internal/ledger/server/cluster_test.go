@@ -128,6 +128,21 @@ func newServices(client *http.Client, url string) services {
 	}
 }
 
+// callWithRetries repeats a request of a test's set-up after Unavailable, as the product's clients do.
+// It is not for a call whose availability the test checks.
+func callWithRetries[Request, Response any](c *testCluster, call func(context.Context, Request) (Response, error), request Request) Response {
+	c.t.Helper()
+	deadline := time.Now().Add(2 * waitTimeout)
+	for {
+		response, err := call(c.ctx, request)
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(deadline) {
+			require.NoError(c.t, err)
+			return response
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 // newOtherHTTPClient has the credential of a second holder of role.
 func (c *testCluster) newOtherHTTPClient(role pki.Role) *http.Client {
 	client := c.NewHTTPClient(c.t, "", pki.RoleLedger)
@@ -179,17 +194,15 @@ func (c *testCluster) newStudyRequest() *fedfencev1.CreateStudyRequest {
 
 // createStudy creates and approves study 1.
 func (c *testCluster) createStudy() {
-	response, err := c.connectAs(pki.RoleResearcher, 0).CreateStudy(c.ctx, c.newStudyRequest())
-	require.NoError(c.t, err)
+	response := callWithRetries(c, c.connectAs(pki.RoleResearcher, 0).CreateStudy, c.newStudyRequest())
 	c.config = response.GetStudy().GetConfig()
 	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, response.GetStudy().GetPendingTerms().GetHash())
 }
 
 func (c *testCluster) reviewStudy(decision fedfencev1.ReviewDecision, termsHash []byte) {
-	_, err := c.connectAs(pki.RoleReviewer, 0).ReviewStudy(c.ctx, &fedfencev1.ReviewStudyRequest{
+	callWithRetries(c, c.connectAs(pki.RoleReviewer, 0).ReviewStudy, &fedfencev1.ReviewStudyRequest{
 		RequestId: newRequestID(), Review: &fedfencev1.Review{StudyId: 1, Decision: decision, TermsHash: termsHash},
 	})
-	require.NoError(c.t, err)
 }
 
 type testPatient struct {
@@ -209,8 +222,7 @@ func (c *testCluster) enrollPatients(patients ...testPatient) {
 	for _, p := range patients {
 		request.Enrollments = append(request.Enrollments, &fedfencev1.Enroll{PatientId: p.id[:], PublicKey: p.key.PublicKey()})
 	}
-	response, err := c.connectAs(pki.RoleRegistrar, 0).EnrollPatients(c.ctx, request)
-	require.NoError(c.t, err)
+	response := callWithRetries(c, c.connectAs(pki.RoleRegistrar, 0).EnrollPatients, request)
 	for _, outcome := range response.GetOutcomes() {
 		require.Nil(c.t, outcome.GetRejection())
 	}
