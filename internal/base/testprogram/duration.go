@@ -2,7 +2,6 @@ package testprogram
 
 import (
 	"os"
-	"runtime"
 	"testing"
 )
 
@@ -22,10 +21,10 @@ func SkipUnlessLong(t testing.TB) {
 	}
 }
 
-var parallelSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+var parallelSlots = make(chan struct{}, 4)
 
 // RunInParallel is t.Parallel for a top-level test that starts servers or occupies a core.
-// A package runs one such test per eight cores, because other packages run beside it. The test must have no parallel subtests.
+// A package runs at most four such tests at once, because other packages run beside it. The test must have no parallel subtests.
 func RunInParallel(t *testing.T) {
 	t.Parallel()
 	parallelSlots <- struct{}{}
