@@ -4,6 +4,7 @@ import json
 import random
 import socket
 import subprocess
+import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -32,9 +33,10 @@ TERMS = {
 
 
 def wait_until(get_value):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    """Its timeout does not follow advance_clock."""
+    deadline = time.perf_counter() + TIMEOUT_SECONDS
     while not (value := get_value()):
-        assert time.monotonic() < deadline
+        assert time.perf_counter() < deadline
         time.sleep(0.05)
     return value
 
@@ -201,6 +203,27 @@ def identity_file(tmp_path):
 @pytest.fixture
 def patient(cluster, identity_file):
     return cluster.enroll_patient(identity_file)
+
+
+@pytest.fixture
+def advance_clock(monkeypatch):
+    """A function that adds seconds to the library's monotonic clock, so that a test reaches a distant deadline."""
+    offsets, get_real_time = [], time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: get_real_time() + sum(offsets))
+    return offsets.append
+
+
+@pytest.fixture
+def blocking_fit(advance_clock):
+    """A `fit` that advances the clock to its deadline, and then blocks until the test ends."""
+    has_ended = threading.Event()
+
+    def fit(_, config):
+        advance_clock(config["remaining_seconds"])
+        has_ended.wait()
+
+    yield fit
+    has_ended.set()
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 from conftest import TERMS, TIMEOUT_SECONDS
-from test_participant import build_participant
+from test_participant import build_participant, run_round
 
 from fedfence import NotEligibleError, NotReadyError, Participant, ParticipantGroup, device_status
 
@@ -18,8 +18,9 @@ def get_diagnostics(cluster, study):
 def test_ready_device_reports_once(patient, study, monkeypatch):
     patient.grant_consent(study)
     monkeypatch.setattr(patient.client, "call_ledger", call_ledger := Mock(wraps=patient.client.call_ledger))
+    monkeypatch.setattr(device_status, "_MIN_DELAY_SECONDS", 0.0)
     for _ in range(2):
-        build_participant(patient, study).run_session(timeout_seconds=2)
+        run_round(build_participant(patient, study))
     assert [call.args[0] for call in call_ledger.call_args_list].count("DeviceService/ReportDeviceStatus") == 1
 
 

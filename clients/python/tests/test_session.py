@@ -143,18 +143,21 @@ def test_revocation_by_the_go_command_stops_a_linked_device(cluster, study, pati
     assert linked.get_mandate(study.id) is None
 
 
-def test_training_time_does_not_affect_attendance_in_a_private_study(cluster, patient, request_log, monkeypatch):
-    study, has_ended = create_private_study(cluster, "1h", paused=True), threading.Event()
+def test_training_time_does_not_affect_attendance_in_a_private_study(
+    cluster, patient, request_log, blocking_fit, monkeypatch
+):
+    study = create_private_study(cluster, "1h", paused=True)
     patient.grant_consent(study)
     cluster.resume_and_wait_for_round(study)
     request_log.clear()
-    participant = build_participant(patient, study, lambda *_: has_ended.wait(TIMEOUT_SECONDS))
-    wait_until(lambda: participant.run_session(timeout_seconds=3) and any(request.upload for request in request_log))
+    participant = build_participant(patient, study, blocking_fit)
+    # A tenth of the window is reserved for the upload.
+    window = {"timeout_seconds": 10 * TIMEOUT_SECONDS}
+    wait_until(lambda: participant.run_session(**window) and any(request.upload for request in request_log))
     request_log.clear()
     wall_time = time.time()
     monkeypatch.setattr(time, "time", lambda: wall_time + 86_400)
     wait_until(lambda: participant.run_session(timeout_seconds=3) and request_log)
-    has_ended.set()
     assert request_log[0].study_count == 1
     assert participant._served.schedule.studies[study.id].work_seconds == 0
 

@@ -10,6 +10,7 @@ from test_participant import build_participant, run_round
 
 import fedfence
 from fedfence import InvalidDataError, NoMandateError, Participant, load_model
+from fedfence.session import Selection
 
 
 @pytest.fixture(scope="module")
@@ -126,13 +127,25 @@ def test_builder_that_returns_no_client_gives_zeros(private_study, patient):
     assert isinstance(outcome.training_error, fedfence.NoExamplesError)
 
 
+def test_private_study_gets_zeros_from_training_that_outlasts_the_round(cluster, patient, blocking_fit):
+    study = create_private_study(cluster, "1h", paused=True)
+    patient.grant_consent(study)
+    cluster.resume_and_wait_for_round(study)
+    outcome = run_round(build_participant(patient, study, blocking_fit), repeats_late_round=False)
+    assert isinstance(outcome.training_error, TimeoutError)
+
+
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, identity_file, is_revoked):
-    study, round_numbers = create_private_study(cluster, "5s"), []
+def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, identity_file, monkeypatch, is_revoked):
+    study, round_numbers = create_private_study(cluster, "20s", paused=True), []
+    # The watchdog's process has the real clock, so half of the turn is reserved for its upload.
+    monkeypatch.setattr(
+        Selection, "compute_training_deadline", lambda self: (self.response_time + self.compute_upload_deadline()) / 2
+    )
 
     def hold_gil(parameters, config):
         round_numbers.append(config["server_round"])
-        end_time = time.monotonic() + config["remaining_seconds"] + 1
+        end_time = time.monotonic() + 2 * config["remaining_seconds"] + 1
         # Unlike CDLL, PyDLL keeps the GIL during a call.
         libc = ctypes.PyDLL(None)
         if is_revoked:
@@ -142,13 +155,12 @@ def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, 
         return [parameters[0] + 0.1], 1, {}
 
     patient.grant_consent(study)
+    cluster.resume_and_wait_for_round(study)
     participant = build_participant(patient, study, hold_gil)
     if is_revoked:
         with pytest.raises(NoMandateError):
             run_round(participant)
     else:
-        # The first turn of a device may begin just before its round closes.
-        run_round(build_participant(patient, study))
         outcome = run_round(participant, repeats_late_round=False)
         assert (type(outcome.training_error), outcome.norm_ratio) == (TimeoutError, 0)
     assert cluster.wait_for_round_end(study, round_numbers[-1])["state"] == ("aborted" if is_revoked else "published")
