@@ -59,13 +59,14 @@ func (s *server) authenticatePayloads(ctx context.Context, payloads []*fedfencev
 	if len(failed) == 0 {
 		return requests, nil
 	}
-	return requests, s.verifyAfterBarrier(ctx, failed)
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return requests, s.verifyAgain(ctx, failed)
 }
 
-func (s *server) verifyAfterBarrier(ctx context.Context, requests []*patientRequest) error {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return err
-	}
+// verifyAgain decides on requests that failed authentication. A read barrier must precede it.
+func (s *server) verifyAgain(ctx context.Context, requests []*patientRequest) error {
 	position := s.ledger.GetState().Position
 	if err := s.verifySignatures(ctx, requests); err != nil {
 		return err

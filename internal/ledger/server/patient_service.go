@@ -27,7 +27,9 @@ func (s patientService) Write(ctx context.Context, request *fedfencev1.WriteRequ
 	}
 	startTime := time.Now()
 	outcomes, err := s.commitWrites(ctx, []*fedfencev1.SignedPayload{request.GetWrite()})
-	if err != nil {
+	if errors.Is(err, rpcerror.ErrRecovering) {
+		return s.relayWrite(ctx, request)
+	} else if err != nil {
 		return nil, err
 	}
 	if rejection := outcomes[0].GetRejection(); rejection != nil {
@@ -65,12 +67,8 @@ func checkBatchCount(field string, count int) error {
 	return nil
 }
 
-// commitWrites proposes the authentic writes as one entry, in order.
-func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
-	requests, err := s.authenticatePayloads(ctx, writes)
-	if err != nil {
-		return nil, err
-	}
+// commitRequests proposes the authentic writes as one entry, in order. Unless mayWait, it rejects those beyond their quota.
+func (s patientService) commitRequests(ctx context.Context, requests []*patientRequest, mayWait bool) (_ []*fedfencev1.WriteOutcome, err error) {
 	outcomes := make([]*fedfencev1.WriteOutcome, len(requests))
 	commands := make([]*fedfencev1.Command, 0, len(requests))
 	accounts := make([]limits.Account, 0, len(requests))
@@ -88,22 +86,25 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 	if len(commands) == 0 {
 		return outcomes, nil
 	}
-	charges, err := s.computeCharges(accounts, commands)
+	admitted, err := s.admitWrites(ctx, accounts, commands, mayWait)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitWriteTokens(ctx, charges, commands, s.awaitBarrier, s.proposeCommands); err != nil {
-		return nil, err
-	}
 	defer httpserver.GetCall(ctx).ProtectConnection()()
-	results, err := s.proposeCommands(ctx, commands...)
+	results, err := s.proposeCommands(ctx, admitted...)
 	if err != nil {
 		return nil, err
 	}
 	for i := range outcomes {
-		if outcomes[i] == nil {
-			outcomes[i], results = newOutcome(results[0]), results[1:]
+		if outcomes[i] != nil {
+			continue
 		}
+		if len(admitted) > 0 && admitted[0] == commands[0] {
+			outcomes[i], admitted, results = newOutcome(results[0]), admitted[1:], results[1:]
+		} else {
+			outcomes[i] = &fedfencev1.WriteOutcome{Rejection: writeQuotaExceeded}
+		}
+		commands = commands[1:]
 	}
 	return outcomes, nil
 }

@@ -36,7 +36,7 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 		return nil, rpcerror.ErrRecovering
 	}
 	var response *fedfencev1.WriteResponse
-	err := s.majority.runWhileReachable(ctx, func(ctx context.Context) (err error) {
+	err := s.majority.runRelay(ctx, func(ctx context.Context) (err error) {
 		// A backlog waits here without polling.
 		if err := s.relaySlots.Acquire(ctx, 1); err != nil {
 			return err

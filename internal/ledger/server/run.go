@@ -87,7 +87,7 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
-	go s.majority.runUntilDone(serving, func() bool { return s.checkLeader() || s.replica.GetQueueDelay() > maxIdleQueueDelay })
+	go s.monitorCalls(serving)
 	httpServer, err := s.newHTTPServer(serving, config)
 	if err != nil {
 		return err

@@ -91,7 +91,7 @@ type server struct {
 
 func (s *server) createLimiters() {
 	s.nextDelayReport.Store(newDelayReport())
-	s.majority.leaderlessTimes = make(map[*context.CancelCauseFunc]time.Duration)
+	s.majority.calls = make(map[*monitoredCall]bool)
 	coreCount := governor.GetMaxCoreCount()
 	// Verification is about a third of a write's cost. More slots would only shrink the batches.
 	s.verifier = batchverify.NewImmediate(max(1, coreCount/3))
