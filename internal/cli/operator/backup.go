@@ -81,6 +81,9 @@ func runBackupStages(cmd *cobra.Command, verb string, run func(backup.StartStage
 
 func printSummary(writer io.Writer, verb string, summary backup.Summary) {
 	fmt.Fprintf(writer, "%s cluster %s through %s.\n", verb, summary.ClusterID, describeBackupEnd(summary))
+	if summary.DamagedFileCount > 0 {
+		fmt.Fprintf(writer, "Warning: %d files were corrupt. They are now in %s/damaged, and were copied again from the cluster. Check the disk.\n", summary.DamagedFileCount, summary.ClusterID)
+	}
 	if summary.LostSegmentCount > 0 {
 		fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d segments of old records. The backup has the ledger's state after them.\n", summary.LostSegmentCount)
 	}

@@ -154,7 +154,7 @@ func (s *memorySource) addVersion(version uint64, model string) protocol.Hash {
 }
 
 func (s *memorySource) updateBackup(t *testing.T, directory string, cluster *protocol.Cluster) *Manifest {
-	manifest, err := updateManifest(directory, cluster, func(m *Manifest) error { return m.addContent(t.Context(), directory, cluster, s, ignoreStage) })
+	manifest, err := updateManifest(t.Context(), directory, cluster, func(m *Manifest) error { return m.addContent(t.Context(), directory, cluster, s, ignoreStage) })
 	require.NoError(t, err)
 	return manifest
 }
@@ -180,6 +180,30 @@ func TestBackupListsOnlyModelsThatItLacksAndReplacesDeletedOnes(t *testing.T) {
 		require.Empty(t, origin.updateBackup(t, directory, cluster).LostModels)
 		require.NoError(t, os.Remove(path))
 	}
+}
+
+func TestUnencryptedBackupReadsTheFilesOfEarlierRuns(t *testing.T) {
+	cluster, directory, origin := nodetest.NewCluster(t, 1, 1).Description, t.TempDir(), &memorySource{models: map[uint64]string{1: "model"}}
+	modelPath := getModelPath(directory, origin.addVersion(1, "model"))
+	origin.updateBackup(t, directory, cluster)
+	origin.addCommand(&fedfencev1.Command{Actor: "a"})
+	require.NoError(t, errors.Join(os.WriteFile(modelPath, []byte("m0del"), fileMode), os.WriteFile(modelPath+".tmp-1", nil, fileMode)))
+	manifest := origin.updateBackup(t, directory, cluster)
+	_, err := verifyFiles(t.Context(), directory, ignoreStage)
+	require.NoError(t, err)
+	require.NoFileExists(t, modelPath+".tmp-1")
+
+	require.NoError(t, os.WriteFile(manifest.Segments[0].getPath(directory), []byte("corrupt"), fileMode))
+	require.ErrorIs(t, manifest.addContent(t.Context(), directory, cluster, origin, ignoreStage), errDamaged)
+}
+
+func TestVerificationRefusesRecordsThatARestoreCannotReplay(t *testing.T) {
+	directory, origin := t.TempDir(), &memorySource{models: map[uint64]string{1: "model"}}
+	origin.addVersion(1, "model") // No record creates its study.
+	origin.updateBackup(t, directory, nodetest.NewCluster(t, 1, 1).Description)
+	_, isReplayed, err := VerifyBackup(t.Context(), directory, "", ignoreStage)
+	require.True(t, isReplayed)
+	require.ErrorContains(t, err, "position 1")
 }
 
 func TestStaleClusterFileRestoresNoTrust(t *testing.T) {

@@ -28,7 +28,7 @@ func mergeBucket(ctx context.Context, directory, settingsPath string, startStage
 		return nil, err
 	}
 	var copyErr error
-	manifest, err = updateManifest(directory, manifest.Cluster, func(m *Manifest) error {
+	manifest, err = updateManifest(ctx, directory, manifest.Cluster, func(m *Manifest) error {
 		index, err := m.Snapshot.loadIndex(directory)
 		if keys = index.ArchiveKeys; err != nil {
 			return err

@@ -26,7 +26,7 @@ import (
 const lockName = "LOCK"
 
 // updateManifest calls update with the manifest of the locked backup of cluster in directory, and then saves it.
-func updateManifest(directory string, cluster *protocol.Cluster, update func(*Manifest) error) (*Manifest, error) {
+func updateManifest(ctx context.Context, directory string, cluster *protocol.Cluster, update func(*Manifest) error) (*Manifest, error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return nil, err
@@ -45,10 +45,9 @@ func updateManifest(directory string, cluster *protocol.Cluster, update func(*Ma
 	if err := update(manifest); err != nil {
 		return nil, err
 	}
-	if err := manifest.Snapshot.checkFilesExist(directory); err != nil {
-		return nil, fmt.Errorf("backup lacks a file of its snapshot: keep %s, and back up to another directory: %w", directory, err)
+	if err := manifest.Snapshot.verifyFiles(ctx, directory); err != nil {
+		return nil, fmt.Errorf("backup lacks an intact file of its snapshot: keep %s, and back up to another directory: %w", directory, err)
 	}
-	manifest.ModelFileCount = new(countModelFiles(directory))
 	return manifest, manifest.writeManifest(directory)
 }
 
@@ -86,20 +85,24 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
 	}
-	segmentDirectory := filepath.Join(directory, recordDirectoryName)
-	err = errors.Join(durable.MkdirAll(segmentDirectory, directoryMode), os.RemoveAll(filepath.Join(directory, replicaCopyName)))
-	for _, subdirectory := range []string{segmentDirectory, getSnapshotPath(directory, "")} {
-		names, _ = vfs.Default.List(subdirectory)
-		for _, name := range names {
-			if durable.IsTemporary(name) {
-				err = errors.Join(err, os.Remove(filepath.Join(subdirectory, name)))
-			}
-		}
+	err = errors.Join(durable.MkdirAll(filepath.Join(directory, recordDirectoryName), directoryMode), os.RemoveAll(filepath.Join(directory, replicaCopyName)))
+	for _, subdirectory := range []string{filepath.Join(directory, recordDirectoryName), getSnapshotPath(directory, ""), filepath.Join(directory, "models")} {
+		err = errors.Join(err, removeTemporaryFiles(subdirectory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// removeTemporaryFiles deletes the unfinished writes below directory, which may be missing.
+func removeTemporaryFiles(directory string) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, walkErr error) error {
+		if walkErr == nil && !entry.IsDir() && durable.IsTemporary(path) {
+			return os.Remove(filepath.Join(directory, path))
+		}
+		return nil // The run reports a directory that it needs and cannot read.
+	})
 }
 
 // setLastRecord takes nil for an empty backup.

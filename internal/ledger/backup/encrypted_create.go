@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,10 +28,11 @@ import (
 // encryptedRun adds a running cluster's content to a backup in the format of the log archive.
 type encryptedRun struct {
 	*backupIndex
-	directory  string
-	writer     *logarchive.Writer
-	origin     clusterSource
-	startStage StartStage
+	directory    string
+	writer       *logarchive.Writer
+	origin       clusterSource
+	startStage   StartStage
+	damagedCount atomic.Int64
 
 	// modelMutex guards storedModels and LostModels.
 	modelMutex   sync.Mutex
@@ -56,7 +58,7 @@ func UpdateEncryptedBackup(ctx context.Context, directory, clusterDirectory stri
 	if r.writer, err = openWriter(ctx, directory, auditor); err != nil {
 		return Summary{}, err
 	}
-	info, err := auditor.GetClusterInfo(ctx, client.MaxAttempts(maxAttemptCount))
+	info, err := auditor.GetClusterInfo(ctx)
 	if err == nil {
 		err = cmp.Or(r.writer.WriteCluster(ctx, cluster), r.addContent(ctx))
 	}
@@ -68,13 +70,15 @@ func UpdateEncryptedBackup(ctx context.Context, directory, clusterDirectory stri
 	}
 	snapshot := r.getLastSnapshot()
 	r.LostModelCount, r.LostSegmentCount = len(r.LostModels)+snapshot.UnlistedModelCount, len(snapshot.LostSegments)
-	r.ModelObjectCount, r.ClusterDirectory = len(r.storedModels), clusterDirectory
-	return r.Summary, jsonfile.WriteValue(getIndexPath(directory, cluster.ID), r.backupIndex, fileMode)
+	r.ModelObjectCount, r.ModelSetID, r.ClusterDirectory = len(r.storedModels), identifyModelSet(r.storedModels), clusterDirectory
+	summary := r.Summary
+	summary.DamagedFileCount = int(r.damagedCount.Load())
+	return summary, jsonfile.WriteValue(getIndexPath(directory, cluster.ID), r.backupIndex, fileMode)
 }
 
 // openWriter admits the backups of other clusters in directory only if they have the same root, as a predecessor's has.
 func openWriter(ctx context.Context, directory string, auditor *client.Client) (*logarchive.Writer, error) {
-	encodedKey, err := auditor.GetArchiveKey(ctx, client.MaxAttempts(maxAttemptCount))
+	encodedKey, err := auditor.GetArchiveKey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +99,9 @@ func openWriter(ctx context.Context, directory string, auditor *client.Client) (
 }
 
 func (r *encryptedRun) addContent(ctx context.Context) error {
+	if err := cmp.Or(removeTemporaryFiles(r.getClusterPath()), checkObjects(ctx, r.writer.Archive, r.startStage, r.quarantineObject)); err != nil {
+		return err
+	}
 	ranges, err := r.writer.ListRanges(ctx)
 	if err == nil {
 		r.storedModels, err = r.writer.ListModels(ctx)
@@ -108,7 +115,10 @@ func (r *encryptedRun) addContent(ctx context.Context) error {
 	}
 	// The export begins with the backup's last record, which shows that both have one ledger.
 	afterPosition := max(r.Position, 1) - 1
-	if isOutdated || r.findEnd(ranges) < r.Position || len(r.storedModels) < r.ModelObjectCount {
+	if afterPosition > 0 && (isOutdated || r.findEnd(ranges) < r.Position || identifyModelSet(r.storedModels) != r.ModelSetID) {
+		if err := r.checkLastRecord(ctx); err != nil {
+			return err
+		}
 		afterPosition = 0
 	}
 	var lostModels []modelReference

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"crypto/sha256"
+	"crypto/subtle"
 	"fmt"
 	"path/filepath"
 
@@ -27,6 +28,8 @@ type Summary struct {
 	// LostModelCount includes the models whose hashes are lost.
 	LostModelCount   int `json:"lost_model_count"`
 	LostSegmentCount int `json:"lost_segment_count"`
+	// DamagedFileCount is the number of corrupt files that a run of an encrypted backup has set aside.
+	DamagedFileCount int `json:"damaged_file_count,omitempty"`
 }
 
 // backupIndex is the unencrypted file from which a run without the private key continues an encrypted backup. It names no patient.
@@ -34,10 +37,12 @@ type backupIndex struct {
 	FormatVersion int `json:"format_version"`
 	Summary
 	// LastRecordID is the result of identifyRecord for the record at Position.
-	LastRecordID     string              `json:"last_record_id"`
-	ModelObjectCount int                 `json:"model_object_count"`
-	LostModels       []indexedModel      `json:"lost_models,omitempty"`
-	Snapshots        []encryptedSnapshot `json:"snapshots,omitempty"`
+	LastRecordID     string `json:"last_record_id"`
+	ModelObjectCount int    `json:"model_object_count"`
+	// ModelSetID is the result of identifyModelSet. The objects of an interrupted run can hide a deletion from the count.
+	ModelSetID string              `json:"model_set_id"`
+	LostModels []indexedModel      `json:"lost_models,omitempty"`
+	Snapshots  []encryptedSnapshot `json:"snapshots,omitempty"`
 	// ClusterDirectory is that of the last run. A restore looks for the root file there.
 	ClusterDirectory string `json:"cluster_directory"`
 }
@@ -67,6 +72,15 @@ func identifyRecord(record *fedfencev1.Record) string {
 	command := record.GetCommand()
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, record.GetPosition(), record.GetTimeMs(), command.GetRequestId(), command.GetEnroll().GetPublicKey(),
 		command.GetGrant().GetSignature(), command.GetRevocation().GetSignature(), command.GetKeyAuthorization().GetSignature())))
+}
+
+// identifyModelSet returns the XOR of the hashes, which detects accidents and needs no order.
+func identifyModelSet(models map[protocol.Hash]bool) string {
+	var sum protocol.Hash
+	for hash := range models {
+		subtle.XORBytes(sum[:], sum[:], hash[:])
+	}
+	return fmt.Sprintf("%x", sum[:])
 }
 
 func (index *backupIndex) getLastSnapshot() encryptedSnapshot {

@@ -33,7 +33,7 @@ func (r *encryptedRun) addSnapshot(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	copied, err := updateManifest(directory, r.origin.auditor.Cluster(), func(m *Manifest) error { return m.addSnapshot(ctx, directory, r.origin) })
+	copied, err := updateManifest(ctx, directory, r.origin.auditor.Cluster(), func(m *Manifest) error { return m.addSnapshot(ctx, directory, r.origin) })
 	if err != nil {
 		return err
 	}

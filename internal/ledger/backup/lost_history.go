@@ -28,7 +28,7 @@ type LostHistory struct {
 // ListLostHistory asks every member but the gateways, which count as no copy. With an error, it also returns what the others reported.
 func ListLostHistory(ctx context.Context, operator *client.Client) (*LostHistory, error) {
 	h := &LostHistory{operator, make(map[statemachine.HistoryItem][]string), make(map[int64]bool), make(map[statemachine.HistoryItem]*fedfencev1.LostModel)}
-	status, err := operator.GetClusterStatus(ctx, client.MaxAttempts(maxAttemptCount))
+	status, err := operator.GetClusterStatus(ctx)
 	for _, member := range status.GetMembers() {
 		if !protocol.IsGateway(member.GetName()) {
 			err = errors.Join(err, h.addItems(ctx, member.GetName()))

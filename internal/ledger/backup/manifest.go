@@ -49,7 +49,7 @@ type Manifest struct {
 	// LostModels are the hashes of published models of which no replica had an intact copy.
 	LostModels []string  `json:"lost_models,omitempty"`
 	Snapshot   *Snapshot `json:"snapshot,omitempty"`
-	// ModelFileCount lets a later run notice a deleted model without reading all records. Earlier releases omit it.
+	// ModelFileCount is ignored. Earlier releases write it, and would trust an outdated one.
 	ModelFileCount *int `json:"model_file_count,omitempty"`
 	// DetachmentPosition is that of the last record that detached the log archive, as of rescanRecords.
 	DetachmentPosition uint64 `json:"detachment_position,omitempty"`
@@ -98,11 +98,11 @@ func LoadManifest(directory string) (*Manifest, error) {
 }
 
 func (m *Manifest) writeManifest(directory string) error {
-	m.FormatVersion = formatVersion
+	m.FormatVersion, m.ModelFileCount = formatVersion, nil
 	return jsonfile.WriteValue(filepath.Join(directory, manifestName), m, fileMode)
 }
 
 // GetSummary describes the backup.
 func (m *Manifest) GetSummary() Summary {
-	return Summary{m.Cluster.ID, m.Position, m.TimeMs, m.CountLostModels(), m.CountLostSegments()}
+	return Summary{ClusterID: m.Cluster.ID, Position: m.Position, TimeMs: m.TimeMs, LostModelCount: m.CountLostModels(), LostSegmentCount: m.CountLostSegments()}
 }

@@ -18,7 +18,7 @@ func (s *Sources) mergeInto(ctx context.Context, directory string, startStage St
 	var steps []func() (*Manifest, error)
 	if len(s.logs.logs) > 0 {
 		steps = append(steps, func() (*Manifest, error) {
-			return updateManifest(directory, s.Cluster, func(m *Manifest) error { return m.addLogs(ctx, directory, &s.logs, startStage) })
+			return updateManifest(ctx, directory, s.Cluster, func(m *Manifest) error { return m.addLogs(ctx, directory, &s.logs, startStage) })
 		})
 	}
 	for _, config := range s.nodes {

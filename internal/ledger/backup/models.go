@@ -6,8 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -46,12 +44,6 @@ func (m *Manifest) addModels(ctx context.Context, directory string, origin model
 	}
 	slices.Sort(m.LostModels)
 	return err
-}
-
-// countModelFiles omits the directories that it cannot read.
-func countModelFiles(directory string) int {
-	paths, _ := fs.Glob(os.DirFS(directory), "models/*/*") // Only a malformed pattern is an error.
-	return len(paths)
 }
 
 func forEachModel(ctx context.Context, models []modelReference, advance func(int), run func(context.Context, modelReference) error) error {

@@ -160,14 +160,6 @@ func (m *Manifest) readRecord(directory string, position uint64) (found *fedfenc
 	return found, err
 }
 
-// hasAllFiles reports whether no file was deleted since the last run of this release. It reads no content.
-func (m *Manifest) hasAllFiles(directory string) bool {
-	return m.ModelFileCount != nil && *m.ModelFileCount == countModelFiles(directory) && !slices.ContainsFunc(m.Segments, func(segment Segment) bool {
-		_, err := os.Stat(segment.getPath(directory))
-		return err != nil
-	})
-}
-
 func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) error) error {
 	file, err := os.Open(path)
 	if err != nil {

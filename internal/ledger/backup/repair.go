@@ -17,7 +17,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
-const fileCheckTimeout = 2 * time.Minute
+const (
+	fileCheckTimeout = 2 * time.Minute
+	// maxAttemptCount ends the calls to one replica that is down.
+	maxAttemptCount = 30
+)
 
 // RepairCounts are numbers of segments and models.
 type RepairCounts struct {

@@ -45,7 +45,7 @@ func mergeReplica(ctx context.Context, directory string, config *node.Config, st
 	} else if !errors.Is(err, syscall.EROFS) {
 		return nil, fmt.Errorf("lock %s: stop the replica first: %w", config.DataDirectory, err)
 	}
-	return updateManifest(directory, config.Cluster, func(manifest *Manifest) (err error) {
+	return updateManifest(ctx, directory, config.Cluster, func(manifest *Manifest) (err error) {
 		copyDirectory := filepath.Join(directory, replicaCopyName)
 		defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
 		copied, uncommitted, err := openReplicaCopy(config, copyDirectory)

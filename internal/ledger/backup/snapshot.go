@@ -178,24 +178,6 @@ func (s *Snapshot) verifyFiles(ctx context.Context, directory string) error {
 	return cmp.Or(err, s.forEachSegment(ctx, directory, func(segment.Reference, []byte) error { return nil }), s.Previous.verifyFiles(ctx, directory))
 }
 
-// checkFilesExist is verifyFiles without reading the state and the segments.
-func (s *Snapshot) checkFilesExist(directory string) error {
-	if s == nil {
-		return nil
-	}
-	index, err := s.loadIndex(directory)
-	names := []string{s.StateHash}
-	for _, reference := range index.Segments {
-		if !slices.Contains(s.LostSegments, reference) {
-			names = append(names, reference.Hash.String())
-		}
-	}
-	for ; err == nil && len(names) > 0; names = names[1:] {
-		_, err = os.Stat(getSnapshotPath(directory, names[0]))
-	}
-	return cmp.Or(err, s.Previous.checkFilesExist(directory))
-}
-
 func (s *Snapshot) importState(directory string, state *statemachine.Ledger) error {
 	path, err := s.verifyState(directory)
 	if err != nil {

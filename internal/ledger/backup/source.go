@@ -2,13 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -18,9 +18,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// maxAttemptCount outlasts an election, and ends a backup of a cluster that is down.
-const maxAttemptCount = 30
 
 // source supplies the content of a backup.
 type source interface {
@@ -46,7 +43,7 @@ type stateSource interface {
 // UpdateUnencryptedBackup brings the backup in directory, which may be missing or empty, to a
 // position at or after every write acknowledged before the call. auditor must have that role.
 func UpdateUnencryptedBackup(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
-	return updateManifest(directory, auditor.Cluster(), func(manifest *Manifest) error {
+	return updateManifest(ctx, directory, auditor.Cluster(), func(manifest *Manifest) error {
 		origin := clusterSource{auditor: auditor, lostModels: manifest.LostModels}
 		for snapshot := manifest.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
 			origin.lostSegments = append(origin.lostSegments, snapshot.LostSegments...)
@@ -55,37 +52,21 @@ func UpdateUnencryptedBackup(ctx context.Context, directory string, auditor *cli
 	})
 }
 
-// addContent adds the records and models of origin, which has every committed record of cluster.
+// addContent adds the records and models of origin, which has every committed record of cluster. It reads those of earlier runs too.
 func (m *Manifest) addContent(ctx context.Context, directory string, cluster *protocol.Cluster, origin source, startStage StartStage) error {
-	tail, err := m.removeTail(directory, cluster)
-	if err != nil {
+	if _, err := m.removeTail(directory, cluster); err != nil {
 		return err
 	}
-	var models []modelReference
-	needsRescan := tail != nil || len(m.LostModels) > 0 || m.Position > 0 && !m.hasAllFiles(directory)
-	advance, previousSnapshot := startStage("records", -1), m.Snapshot
-	err = m.addRecords(ctx, directory, origin, m.Position, func(record *fedfencev1.Record) {
-		models, needsRescan = appendModelReference(models, record), needsRescan || isRotation(record)
-		advance(1)
-	})
-	if err != nil {
+	advance := startStage("records", -1)
+	if err := m.addRecords(ctx, directory, origin, m.Position, func(*fedfencev1.Record) { advance(1) }); err != nil {
 		return err
 	}
 	if err := m.recoverSegments(ctx, directory, origin.fetchSegment); err != nil {
 		return err
 	}
-	if needsRescan || m.Snapshot != previousSnapshot {
-		if models, err = m.rescanRecords(ctx, directory, startStage); err != nil {
-			return err
-		}
-		if err := m.newCandidateStore(directory, models).resolveCandidates(); err != nil {
-			return err
-		}
-		// verifyFiles checks the content of the others.
-		models = slices.DeleteFunc(models, func(model modelReference) bool {
-			_, err := os.Stat(getModelPath(directory, model.hash))
-			return err == nil && !m.isLost(model)
-		})
+	models, err := m.rescanRecords(ctx, directory, startStage)
+	if err = cmp.Or(err, m.newCandidateStore(directory, models).resolveCandidates()); err != nil {
+		return err
 	}
 	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
 }
@@ -99,10 +80,10 @@ type clusterSource struct {
 }
 
 // callServers returns errLost if call fails for a lost file. One attempt at each server identifies that, without the delays of the retries.
-func (s clusterSource) callServers(ctx context.Context, wasLost bool, errLost error, call func(client.CallOption) error) error {
+func (s clusterSource) callServers(ctx context.Context, wasLost bool, errLost error, call func(...client.CallOption) error) error {
 	err := call(client.MaxAttempts(len(s.auditor.Cluster().ListServers().Ledgers)))
 	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && !wasLost && !client.IsDataLoss(err) {
-		err = call(client.MaxAttempts(maxAttemptCount))
+		err = call()
 	}
 	if err != nil && ctx.Err() == nil && (wasLost || client.IsDataLoss(err)) {
 		return errLost
@@ -111,27 +92,27 @@ func (s clusterSource) callServers(ctx context.Context, wasLost bool, errLost er
 }
 
 func (s clusterSource) exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error {
-	return s.callServers(ctx, false, errRecordsLost, func(attempts client.CallOption) error {
+	return s.callServers(ctx, false, errRecordsLost, func(options ...client.CallOption) error {
 		return s.auditor.ExportRecords(ctx, afterPosition, func(record *fedfencev1.Record) error {
 			afterPosition = record.GetPosition()
 			return handle(record)
-		}, attempts)
+		}, options...)
 	})
 }
 
 func (s clusterSource) exportState(ctx context.Context, path string) error {
 	return s.auditor.ExportSnapshot(ctx, nil, func(download func(io.Writer) error) error {
 		return durable.WriteStream(path, fileMode, download)
-	}, client.MaxAttempts(maxAttemptCount))
+	})
 }
 
 func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Reference) ([]byte, error) {
 	var data bytes.Buffer
-	err := s.callServers(ctx, slices.Contains(s.lostSegments, reference), fs.ErrNotExist, func(attempts client.CallOption) error {
+	err := s.callServers(ctx, slices.Contains(s.lostSegments, reference), fs.ErrNotExist, func(options ...client.CallOption) error {
 		return s.auditor.ExportSnapshot(ctx, reference.Hash[:], func(download func(io.Writer) error) error {
 			data.Reset()
 			return download(&data)
-		}, attempts)
+		}, options...)
 	})
 	if err == nil && sha256.Sum256(data.Bytes()) != reference.Hash {
 		return nil, errors.New("the download does not match the hash")
@@ -140,8 +121,8 @@ func (s clusterSource) fetchSegment(ctx context.Context, reference segment.Refer
 }
 
 func (s clusterSource) fetchModel(ctx context.Context, model modelReference) (data []byte, err error) {
-	err = s.callServers(ctx, slices.Contains(s.lostModels, hex.EncodeToString(model.hash[:])), modelstore.ErrMissing, func(attempts client.CallOption) error {
-		response, err := s.auditor.GetModel(ctx, model.studyID, model.version, attempts)
+	err = s.callServers(ctx, slices.Contains(s.lostModels, hex.EncodeToString(model.hash[:])), modelstore.ErrMissing, func(options ...client.CallOption) error {
+		response, err := s.auditor.GetModel(ctx, model.studyID, model.version, options...)
 		data = response.GetModel()
 		return err
 	})

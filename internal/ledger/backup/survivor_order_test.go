@@ -250,7 +250,7 @@ func TestBackupFailsWithoutAnyFileOfItsSnapshot(t *testing.T) {
 	require.Greater(t, len(paths), 2, "the state, the index and a segment")
 	for _, path := range paths {
 		require.NoError(t, os.Rename(path, path+".moved"))
-		_, err := updateManifest(directory, cluster.Description, func(*Manifest) error { return nil })
+		_, err := updateManifest(t.Context(), directory, cluster.Description, func(*Manifest) error { return nil })
 		require.ErrorContains(t, err, path)
 		require.NoError(t, os.Rename(path+".moved", path))
 	}

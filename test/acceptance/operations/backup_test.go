@@ -78,6 +78,50 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 	clustertest.RequireFailure(t, "is neither empty nor a backup", e.Directory, "backup", e.Directory)
 }
 
+func TestBackupReplacesCorruptAndDeletedFilesOfEarlierRuns(t *testing.T) {
+	testprogram.RunInParallel(t)
+	e, directory := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), t.TempDir()
+	e.createStudy(e.Researcher, "study")
+	e.createBackup(directory)
+	requireRepair := func(expectedDamagedCount int) {
+		e.enrollPatients(1)
+		output := clustertest.RequireJSON[struct {
+			DamagedCount int `json:"damaged_file_count"`
+		}](t, e.Directory, "backup", directory)
+		require.Equal(t, expectedDamagedCount, output.DamagedCount)
+		clustertest.RequireOutput(t, e.Directory, "backup", "verify", directory, "--root", provision.GetRootPath(e.Directory))
+	}
+	requireRepair(0)
+	modelPath := findFile(t, directory, "*/models/*/*")
+	require.NoError(t, errors.Join(os.Truncate(modelPath, 50), os.Truncate(findFile(t, directory, "*/records/*"), 50), os.WriteFile(modelPath+".tmp-1", nil, 0o600)))
+	requireRepair(2)
+	require.NoFileExists(t, modelPath+".tmp-1")
+
+	// Another model's object, as from an interrupted run, keeps the number of objects.
+	require.NoError(t, os.Rename(modelPath, filepath.Join(filepath.Dir(modelPath), filepath.Base(modelPath)[:56]+"00000000")))
+	clustertest.RequireFailure(t, "are not those of its last run", e.Directory, "backup", "verify", directory)
+	requireRepair(0)
+}
+
+func TestBackupRetriesUntilItsTimeout(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	require.NoError(t, e.StopNodes())
+	clustertest.RequireFailure(t, "--timeout of 15s elapsed", e.Directory, "backup", t.TempDir(), "--timeout=15s")
+}
+
+func TestRepairTakesALostModelFromTheLogArchive(t *testing.T) {
+	e := startArchivedExchange(t, 1)
+	expected, err := e.Auditor.GetModel(e.Context, studyID, 0)
+	require.NoError(t, errors.Join(err, e.TerminateNode("ledger-0")))
+	require.NoError(t, errors.Join(os.Remove(findFile(t, e.GetDataDirectory("ledger-0"), "models", "initial", "*")), e.RestartNode("ledger-0")))
+	e.waitForStatusText("backup repair", false)
+	require.EqualValues(t, 1, clustertest.RequireJSON[map[string]any](t, e.Directory, "backup", "repair", provision.GetArchivePath(e.Directory))["repaired_count"])
+	actual, err := e.Auditor.GetModel(e.Context, studyID, 0)
+	require.NoError(t, err)
+	require.Equal(t, expected.GetModel(), actual.GetModel())
+}
+
 func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
 	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
