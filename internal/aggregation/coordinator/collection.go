@@ -24,6 +24,8 @@ const (
 	subtractionTimeoutPerParameter = 10 * time.Nanosecond
 	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
 	maxPassCount = 5
+	// maxTimeoutDoublingCount bounds the growth of a ready aggregator's timeout while a share is awaited.
+	maxTimeoutDoublingCount = 2
 )
 
 // partialAggregate is the latest reply of one aggregator. Only the aggregator computes
@@ -77,6 +79,8 @@ type collection struct {
 	failedAdoptions *roaring.Bitmap
 	// readyCount is the number of aggregators that were ready at the start.
 	readyCount int
+	// awaitCount is the number of the round's earlier collections that lacked a share.
+	awaitCount int
 	// weightCap is that of every sum in partials, or 0.
 	weightCap uint32
 	// deadline, unless it is zero, ends the calls that still make progress.
@@ -233,7 +237,9 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 func (c *collection) getTimeout(p partialAggregate, subtractedCount uint64, bitmapsOnly bool) time.Duration {
 	timeouts := c.links.GetTimeouts(p.peer.Name)
 	timeout := timeouts.GetCollectTimeout()
-	if !p.peer.IsReady() && p.response == nil {
+	if p.peer.IsReady() {
+		timeout <<= min(c.awaitCount, maxTimeoutDoublingCount)
+	} else if p.response == nil && c.awaitCount == 0 {
 		timeout = timeouts.GetSilentCollectTimeout()
 	}
 	// A ready aggregator sends even its bitmaps only after the subtraction that is in progress.

@@ -110,11 +110,9 @@ type Driver struct {
 	failedAt time.Time
 	// localFailureTime is the start of the first step in a series that ended with a localError.
 	localFailureTime time.Time
-	// lateLoss is the latest round in which this driver found a loss after the round had become late, and when it first did.
-	lateLoss struct {
-		round uint64
-		time  time.Time
-	}
+	// awaitCount steps have ended by awaiting a share of awaitedRound.
+	awaitedRound uint64
+	awaitCount   int
 	// lateStagingCount counts the consecutive stagings that exceeded their deadlines.
 	lateStagingCount int
 	// firstAttemptTime is the duration of the first attempt in the last round that had one.

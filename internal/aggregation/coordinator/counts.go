@@ -16,10 +16,6 @@ import (
 const (
 	// lossCountClusterVersion is the first cluster version whose RoundCounts have lost, accepted_alone and lost_shares.
 	lossCountClusterVersion = 4
-	// A round is on time if its version is readable within minOnTimeDelay of its close, or its duration divided by onTimeDivisor.
-	minOnTimeDelay, onTimeDivisor = 2 * time.Second, 20
-	// onTimeReserve is the part of that time that is left for the next heartbeat, the staging and the commit.
-	onTimeReserve = time.Second
 )
 
 // uniteTallies includes the last replies of the aggregators that dropped out. The caller must not modify the result.
@@ -71,20 +67,6 @@ func (p *publication) countMandates(manifest *roaring.Bitmap) *fedfencev1.RoundC
 
 func hasLoss(counts *fedfencev1.RoundCounts) bool {
 	return counts.GetLost() > 0 || len(counts.GetLostShares()) > 0
-}
-
-// canAwaitShares reports whether the round would still be on time after another collection. A round that is late
-// anyway, as after an outage of the ledger, waits as long again: the other aggregators may not have sent a heartbeat yet.
-func (p *publication) canAwaitShares() bool {
-	onTimeDelay := max(minOnTimeDelay, time.Duration(p.study.GetConfig().GetDurationMs())*time.Millisecond/onTimeDivisor)
-	if delay := time.Duration(p.getDelayMs()) * time.Millisecond; delay < onTimeDelay {
-		return delay+p.collectionTime+onTimeReserve < onTimeDelay
-	}
-	now := p.config.Environment.ReadClock()
-	if p.lateLoss.round != p.round.GetNumber() {
-		p.lateLoss.round, p.lateLoss.time = p.round.GetNumber(), now
-	}
-	return now.Sub(p.lateLoss.time) < onTimeDelay && p.getRemainingMs() > 2*publicationReserveMs
 }
 
 // getLedgerCounts returns the counts of the last collection, without the fields that the ledger's cluster version lacks.

@@ -12,12 +12,17 @@ import (
 // slowCollectionTime is the time that a sum must have had for one missed deadline to prove that its link is slow.
 const slowCollectionTime = 10 * time.Second
 
-// RecordProbe adds the outcome of a probe to the link health table. A failure
-// counts only with a fresh view, so the loss of the ledger majority marks no link as broken.
-func (c *Coordinator) RecordProbe(name string, startTime time.Time, err error) {
+// hasStalledSince reports whether this process or the ledger has stalled after startTime, so that a timeout is no evidence about a peer.
+func (c *Coordinator) hasStalledSince(startTime time.Time) bool {
 	now := c.config.Environment.ReadClock()
-	if _, isFresh := c.config.View.GetTime(now); isFresh || err == nil {
-		c.config.Links.RecordProbe(name, startTime, now, err == nil)
+	_, isFresh := c.config.View.GetTime(now)
+	return !isFresh || c.config.View.GetStallEndTime(now).After(startTime)
+}
+
+// RecordProbe adds the outcome of a probe to the link health table. A stall of this process or of the ledger marks no link as broken.
+func (c *Coordinator) RecordProbe(name string, startTime time.Time, err error) {
+	if err == nil || !c.hasStalledSince(startTime) {
+		c.config.Links.RecordProbe(name, startTime, c.config.Environment.ReadClock(), err == nil)
 	}
 }
 

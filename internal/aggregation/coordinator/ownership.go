@@ -53,6 +53,12 @@ func listAbleCandidates(ready []view.Peer, studyID uint32) []string {
 	})
 }
 
+// IsStudyLeaving reports whether another aggregator will take the study from its ready coordinator, also during an open round.
+func IsStudyLeaving(presence view.Presence, study *fedfencev1.Study) bool {
+	current, isKnown := presence.FindAggregator(study.GetCoordinator())
+	return isKnown && current.IsReady() && !slices.Contains(listAbleCandidates(presence.ListReady(), study.GetId()), current.Name)
+}
+
 // listBestCandidates returns those of ableNames with the fewest slow links, and among them those in the leader's site.
 func listBestCandidates(ready []view.Peer, ableNames []string, leaderSite string) []string {
 	linked := listIfLinksAreFaulty(ready)

@@ -79,7 +79,10 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed)
 	}
-	p.collection.links, p.collection.prepareSums = d.config.Links, p.holdFirstAttempt
+	if d.awaitedRound != p.round.GetNumber() {
+		d.awaitedRound, d.awaitCount = p.round.GetNumber(), 0
+	}
+	p.collection.links, p.collection.awaitCount = d.config.Links, d.awaitCount
 	p.collection.deadline = d.config.Environment.ReadClock().Add(time.Duration(p.getRemainingMs()-publicationReserveMs) * time.Millisecond)
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
@@ -149,34 +152,36 @@ func (p *publication) getDelayMs() int64 {
 // attemptPublish collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
 func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, error) {
 	startTime := p.config.Environment.ReadClock()
+	p.collection.prepareSums = func(ctx context.Context) error {
+		// A collection that will be repeated needs neither sums nor a hold.
+		if err := p.checkMissingShares(startTime, false); err != nil {
+			return err
+		}
+		return p.holdFirstAttempt(ctx)
+	}
 	if err := p.collection.collectShares(ctx); err != nil {
 		return nil, fmt.Errorf("collect: %w", err)
 	}
-	endTime := p.config.Environment.ReadClock()
-	p.collectionTime += endTime.Sub(startTime)
-	if _, isFresh := p.config.View.GetTime(endTime); !isFresh || p.config.View.GetStudy(p.studyID).GetEpoch() != p.study.GetEpoch() {
+	p.collectionTime += p.config.Environment.ReadClock().Sub(startTime)
+	if p.hasStalledSince(startTime) || p.config.View.GetStudy(p.studyID).GetEpoch() != p.study.GetEpoch() {
 		// The calls of a paused, isolated or replaced coordinator fail on healthy links too.
 		p.collection.failedSumNames = nil
-	}
-	unreachableCount := p.collection.countUnreachable()
-	if 2*unreachableCount > p.collection.readyCount && p.getRemainingMs() > 2*publicationReserveMs {
-		if p.suspendCoordination(); p.HasSuccessor() {
-			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
-		}
 	}
 	result := p.aggregate
 	if err := result.replacePartials(p.collection.partials); err != nil {
 		return nil, err
 	}
 	counts := p.countMandates(result.manifest)
-	if p.counts = counts; hasLoss(counts) && len(p.collection.dropped) > 0 && p.canAwaitShares() {
-		return nil, fmt.Errorf("awaiting %d aggregators that did not answer, and that no mirror replaces", len(p.collection.dropped))
+	p.counts = counts
+	// A full cohort has no room for further updates.
+	if err := p.checkMissingShares(startTime, counts.GetLost() > 0 && p.collection.surplus.IsEmpty()); err != nil {
+		return nil, err
 	}
 	if reason := checkThreshold(p.study, result.manifest.GetCardinality()); reason != "" {
 		if counts.GetOutliers() > 0 {
 			reason += fmt.Sprintf(", without %d whose statistics are outliers", counts.GetOutliers())
 		}
-		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
+		if unreachableCount := p.collection.countUnreachable(); unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
 			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
 		}
 		return nil, p.abortRound(ctx, reason)

@@ -68,17 +68,27 @@ func (r *Replicator) listCandidates() []view.Peer {
 }
 
 // chooseMirror returns the first of candidates among those with the best link. It returns false if all are silent and in their backoff.
-func (r *Replicator) chooseMirror(candidates []view.Peer) (mirror view.Peer, isFound bool) {
+// It skips failedNames. While other sites have candidates, one in the own site replaces only a slow link to them, because
+// silent links may mean that this site is cut off, and then both holders are lost.
+func (r *Replicator) chooseMirror(candidates []view.Peer, failedNames ...string) (mirror view.Peer, isFound bool) {
 	const slowPenalty, silentPenalty, unusablePenalty = 1, 2, 3
 	now, lowestPenalty := r.config.Environment.ReadClock(), unusablePenalty
+	self, _ := r.config.View.GetPresence().FindAggregator(r.config.Name)
+	var hasRemote, hasSlowRemote bool
 	for _, peer := range candidates {
+		isRemote := peer.Site != self.Site
+		if hasRemote = hasRemote || isRemote; slices.Contains(failedNames, peer.Name) || !isRemote && hasRemote && !hasSlowRemote {
+			continue
+		}
 		var penalty int
 		switch link := r.config.Links.GetLink(peer.Name, now); {
 		case link.State == node.LinkSilent && now.Before(link.RetryTime):
 			penalty = unusablePenalty
 		case link.State == node.LinkSilent:
 			penalty = silentPenalty
-		case now.Before(link.RetryTime) || link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
+		case now.Before(link.RetryTime):
+			penalty, hasSlowRemote = slowPenalty, hasSlowRemote || isRemote
+		case link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
 			penalty = slowPenalty
 		default:
 			return peer, true

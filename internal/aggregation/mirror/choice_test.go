@@ -3,10 +3,13 @@ package mirror
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 func TestMirrorsFormARingThatLeavesEachSite(t *testing.T) {
@@ -28,5 +31,33 @@ func TestMirrorsFormARingThatLeavesEachSite(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, strings.Join(words, " "), sites)
+	}
+}
+
+type fixedClock struct {
+	Environment
+	now time.Time
+}
+
+func (c fixedClock) ReadClock() time.Time { return c.now }
+
+func TestMirrorInTheOwnSiteReplacesOnlyASlowLink(t *testing.T) {
+	now := time.Unix(100, 0)
+	for name, test := range map[string]struct {
+		endCall  func(*node.LinkCall)
+		expected string
+	}{
+		"stalled": {func(*node.LinkCall) {}, "remote"},
+		"failed":  {func(call *node.LinkCall) { call.RecordFailure(now) }, ""},
+		"slow":    {func(call *node.LinkCall) { call.RecordProgress(now, 64<<10); call.RecordReply(now) }, "local"},
+	} {
+		v, links := view.New(), new(node.LinkHealth)
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{
+			{Name: "self", Site: "a", ProcessId: 1}, {Name: "local", Site: "a", ProcessId: 2}, {Name: "remote", Site: "b", ProcessId: 3},
+		}}, now, now)
+		test.endCall(links.StartCall("remote", now.Add(-5*time.Second)))
+		r := New(Config{Name: "self", View: v, Links: links, Environment: fixedClock{now: now}})
+		mirror, _ := r.chooseMirror(r.listCandidates())
+		require.Equal(t, test.expected, mirror.Name, name)
 	}
 }

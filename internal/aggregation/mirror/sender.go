@@ -182,11 +182,7 @@ func (r *Replicator) sendCopies(copies []Copy, quotas ...*fedfencev1.SavedQuota)
 	}
 	var failedNames []string
 	for {
-		candidates := r.listCandidates()
-		if len(failedNames) > 0 {
-			candidates = slices.DeleteFunc(slices.Clone(candidates), func(peer view.Peer) bool { return slices.Contains(failedNames, peer.Name) })
-		}
-		peer, isFound := r.chooseMirror(candidates)
+		peer, isFound := r.chooseMirror(r.listCandidates(), failedNames...)
 		if !isFound {
 			return nil
 		}

@@ -180,12 +180,12 @@ func (a *Aggregator) StartDrain(hasSuccessor bool) {
 	a.replicator.StartDrain()
 }
 
-// HoldsUpdates reports whether an open round has an accepted update here.
+// HoldsUpdates reports whether an open round has an accepted update here, or awaits that of a device that was selected here.
 func (a *Aggregator) HoldsUpdates() bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	for _, r := range a.rounds {
-		if r.hasContributors() {
+		if r.hasOrAwaitsUpdates() {
 			return true
 		}
 	}

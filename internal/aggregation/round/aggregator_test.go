@@ -162,6 +162,15 @@ func TestEndedRoundKeepsNothingAndRefusesReplays(t *testing.T) {
 	require.ErrorIs(t, err, ErrRoundEnded)
 }
 
+func TestSelectedDeviceDelaysADrainUntilTheCollection(t *testing.T) {
+	f := newSmallFixture(t)
+	require.False(t, f.HoldsUpdates())
+	f.newUpload(0, 1, 5)
+	require.True(t, f.HoldsUpdates())
+	f.requireShare(nil)
+	require.False(t, f.HoldsUpdates())
+}
+
 func TestTokenWorksOnlyForItsKey(t *testing.T) {
 	f := newSmallFixture(t)
 	assignment, refusal := f.sendCheckIn(f.newCheckIn(0, f.keys[0]))

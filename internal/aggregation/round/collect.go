@@ -51,7 +51,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		// The view has not reached the round, so nothing was accepted for it, and no copy can be adopted yet.
 		copies, tallies := a.replicator.ListHoldings(key, collectedNames)
 		tallies = append(tallies, &fedfencev1.ShareTally{Accepted: consent.MarshalBitmap(copies)})
-		return &fedfencev1.CollectResponse{Tally: mergeTallies(key, tallies)}, nil
+		return &fedfencev1.CollectResponse{Tally: mergeTallies(key, tallies), Copies: consent.MarshalBitmap(copies), ProcessId: a.config.ProcessID}, nil
 	}
 	if r == nil || r.info.GetNumber() != request.GetRound() {
 		return nil, ErrRoundEnded

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
@@ -24,7 +25,10 @@ func (a *Aggregator) CountAcceptedAlone() uint64 { return a.aloneCount.Load() }
 // confirmUpload returns nil once an update of r may be acknowledged.
 func (a *Aggregator) confirmUpload(r *round, update mirror.Copy) *protocol.Refusal {
 	outcome, mandate := a.replicator.MirrorUpdate(update), update.Header.GetMandateIndex()
-	// During the wait, the view may have become stale, or the mandate may have ended.
+	// During the wait, the view may have become stale, the mandate may have ended, or a link may have broken.
+	if !a.isCollectable(r.info.GetStudyId()) {
+		outcome = mirror.Unconfirmed
+	}
 	now := a.config.Environment.ReadClock()
 	timeMs, isFresh := a.config.View.GetTime(now)
 	isCovered := a.config.View.CoversMandate(r.info.GetStudyId(), mandate, r.coverage, timeMs)
@@ -46,6 +50,17 @@ func (a *Aggregator) confirmUpload(r *round, update mirror.Copy) *protocol.Refus
 		a.aloneCount.Add(1)
 	}
 	return nil
+}
+
+// isCollectable reports false if a broken link may separate this aggregator from the coordinator that will end the study's round.
+// Such a link also narrows the choice of mirrors, so the update may have no holder on the coordinator's side.
+func (a *Aggregator) isCollectable(studyID uint32) bool {
+	presence := a.config.View.GetPresence()
+	if self, isListed := presence.FindAggregator(a.config.Name); !isListed || !slices.ContainsFunc(presence.Aggregators, self.IsCutOffFrom) {
+		return true
+	}
+	study := a.config.View.GetStudy(studyID)
+	return !a.isCutOff(study) && !coordinator.IsStudyLeaving(presence, study)
 }
 
 // findRound returns nil unless this aggregator has a share of the round.

@@ -197,10 +197,10 @@ func (r *round) isClosed() bool {
 	return r.closed
 }
 
-func (r *round) hasContributors() bool {
+func (r *round) hasOrAwaitsUpdates() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.contributors.IsEmpty()
+	return !r.contributors.IsEmpty() || !r.closed && !roaring.AndNot(r.selected, r.excluded).IsEmpty()
 }
 
 // discardUpdates frees the updates of a round that has ended.

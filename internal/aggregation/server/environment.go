@@ -171,7 +171,8 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, call.MaxDuration)
 			defer cancel()
-			collectContext, stop := node.WithProgressTimeout(e.links.ObserveActivity(ctx, call.Peer.Name), call.Timeout)
+			ctx = e.links.ObserveActivity(ctx, call.Peer.Name)
+			collectContext, stop := node.WithProgressTimeout(ctx, call.Timeout)
 			defer stop()
 			go e.watchSubtractions(ctx, call, func() { node.RecordProgress(collectContext) })
 			response, err := e.peers.getClient(call.Peer).Collect(collectContext, call.Request)

@@ -12,6 +12,8 @@ const (
 	FreshnessBound = 2 * time.Second
 	// HeartbeatInterval is the time between such reads.
 	HeartbeatInterval = 250 * time.Millisecond
+	// stallTimeout between two replies means that this process or the ledger has stalled. It is the shortest stall that can exhaust readyTimeout.
+	stallTimeout = readyTimeout - HeartbeatInterval
 )
 
 // freshness tracks quorum-confirmed reads. A read counts only once the view has
@@ -22,6 +24,8 @@ type freshness struct {
 	confirmedAt time.Time
 	// unreached holds reads whose position is ahead of the view, oldest first.
 	unreached []read
+	// Replies have arrived without a stall from stallEndTime to replyTime.
+	stallEndTime, replyTime time.Time
 }
 
 type read struct {
@@ -53,8 +57,11 @@ func (v *View) ConfirmFreshness(reply *fedfencev1.HeartbeatResponse, requestedAt
 		v.advancePosition(v.current.position)
 	}
 	v.clock.addSample(reply, requestedAt, repliedAt)
-	previous := v.presence
-	v.presence = previous.mergeHeartbeat(reply)
+	previous, interval := v.presence, repliedAt.Sub(v.replyTime)
+	if v.replyTime = repliedAt; interval >= stallTimeout {
+		v.stallEndTime = repliedAt
+	}
+	v.presence = previous.mergeHeartbeat(reply, interval)
 	v.notifyWatchers(true, !previous.hasSameReadiness(v.presence))
 }
 
@@ -64,6 +71,16 @@ func (v *View) GetConfirmedAt() time.Time {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.confirmedAt
+}
+
+// GetStallEndTime returns the time since which this process and the ledger have both run without a stall. It is now during one.
+func (v *View) GetStallEndTime(now time.Time) time.Time {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if now.Sub(v.replyTime) >= stallTimeout {
+		return now
+	}
+	return v.stallEndTime
 }
 
 // GetTime returns the estimated ledger time at now, and whether the view is fresh.

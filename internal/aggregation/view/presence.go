@@ -40,14 +40,16 @@ type Peer struct {
 	CPULimit, LinkLimit *fedfencev1.ResourceLimit
 	// encodings are those that the aggregator supports.
 	encodings protocol.Encodings
-	// silence is for how long a ledger leader has listened without hearing from it.
+	// silence is for how long a ledger leader has not heard from it.
 	silence time.Duration
+	// excusedSilence is the part of silence in which this aggregator's own heartbeats were not answered either.
+	excusedSilence time.Duration
 }
 
-// IsReady reports whether the ledger leader heard from the aggregator recently.
-func (p Peer) IsReady() bool { return p.silence < readyTimeout }
+// IsReady reports whether the ledger leader heard from the aggregator recently, apart from a stall of the ledger or of this process.
+func (p Peer) IsReady() bool { return p.silence-p.excusedSilence < readyTimeout }
 
-// GetSilence returns for how long a ledger leader has listened without hearing from the aggregator.
+// GetSilence returns for how long a ledger leader has not heard from the aggregator.
 func (p Peer) GetSilence() time.Duration { return p.silence }
 
 // ReportsFaultyLinks is false if IsCutOffFrom and IsExcludedBy never hold because of this aggregator's heartbeat.
@@ -82,7 +84,8 @@ type Presence struct {
 
 // mergeHeartbeat returns the presence after a heartbeat. A new leader starts with an
 // empty table, so aggregators that it has not heard from yet are carried over.
-func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
+// interval is the time since the previous reply.
+func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse, interval time.Duration) Presence {
 	tenure := time.Duration(reply.GetLeaderTenureMs()) * time.Millisecond
 	next := Presence{Complete: tenure >= readyTimeout, Replicas: reply.GetMembers(), ClusterVersion: reply.GetClusterVersion()}
 	for _, member := range reply.GetMembers() {
@@ -100,13 +103,33 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 		})
 	}
 	for _, known := range p.Aggregators {
+		if known.excusedSilence > 0 {
+			known.silence += interval // The tenure would exceed it too late.
+		}
 		known.silence = max(known.silence, tenure)
 		if _, reported := next.FindAggregator(known.Name); !reported && known.silence < forgetTimeout {
 			next.Aggregators = append(next.Aggregators, known)
 		}
 	}
+	for i := range next.Aggregators {
+		if known, isKnown := p.FindAggregator(next.Aggregators[i].Name); isKnown {
+			next.Aggregators[i].excuseSilence(known, interval)
+		}
+	}
 	slices.SortFunc(next.Aggregators, func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) })
 	return next
+}
+
+// excuseSilence counts a stall as one heartbeat interval of silence, so that a failure is detected also between repeated stalls.
+func (p *Peer) excuseSilence(previous Peer, interval time.Duration) {
+	switch {
+	case interval >= stallTimeout:
+		p.excusedSilence = max(p.silence-(previous.silence-previous.excusedSilence+HeartbeatInterval), 0)
+	case p.silence >= previous.silence:
+		p.excusedSilence = previous.excusedSilence
+	default:
+		p.excusedSilence = 0
+	}
 }
 
 func (p Presence) hasSameReadiness(other Presence) bool {
@@ -140,7 +163,7 @@ func (p Presence) RestrictToCoordinator(name string) Presence {
 	for i := range p.Aggregators {
 		if p.Aggregators[i].IsExcludedBy(coordinator) {
 			p.Aggregators = slices.Clone(p.Aggregators)
-			p.Aggregators[i].silence = readyTimeout
+			p.Aggregators[i].silence, p.Aggregators[i].excusedSilence = readyTimeout, 0
 		}
 	}
 	return p
