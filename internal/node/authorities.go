@@ -94,6 +94,6 @@ func (c *Config) WatchCertificate(state tls.ConnectionState, socket io.Closer) (
 		_ = socket.Close()
 		return func() {}
 	}
-	stopWaiting, stopExpiryTimer := context.AfterFunc(lifetime.Context, func() { _ = socket.Close() }), pki.CloseAtExpiry(state, c.ReadClock(), socket)
+	stopWaiting, stopExpiryTimer := context.AfterFunc(lifetime.Context, func() { _ = socket.Close() }), c.closeAtExpiry(state, socket)
 	return func() { stopWaiting(); stopExpiryTimer() }
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -55,4 +56,27 @@ func TestConnectionEndsWhenThePeersCertificateExpires(t *testing.T) {
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Less(t, time.Until(expiring.GetCredential().Leaf.NotAfter), lifetime/2, "the connection ended before the expiry")
 	}
+}
+
+func TestCertificateExpiresByTheMajoritysTimeAtANodeWithASlowClock(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 2)
+	slow, peer := cluster.Aggregators[0], cluster.Aggregators[1]
+	startGreeter(t, peer)
+	dialPeer := func() (*tls.Conn, error) {
+		return slow.DialPeerUntilDeadline(t.Context(), pki.RoleAggregator, peer.Address)
+	}
+	conn, err := dialPeer()
+	require.NoError(t, err)
+	defer conn.Close()
+
+	slow.SetMajorityTime(peer.GetCredential().Leaf.NotAfter.Add(time.Second))
+	_, err = conn.Write([]byte{0})
+	require.ErrorIs(t, err, net.ErrClosed)
+	_, err = dialPeer()
+	require.ErrorContains(t, err, "by the clocks of the ledger's majority")
+
+	slow.SetMajorityTime(time.Now())
+	conn, err = dialPeer()
+	require.NoError(t, err)
+	defer conn.Close()
 }

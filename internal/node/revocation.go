@@ -23,6 +23,7 @@ type trustState struct {
 	revokedNames atomic.Pointer[[]string]
 	// lifetimes maps a node's name to its *peerLifetime.
 	lifetimes sync.Map
+	expiry    expiryState
 }
 
 // peerLifetime ends when its node is revoked, or its certificate authority retired.
@@ -67,6 +68,9 @@ func (c *Config) verifyPeer(state tls.ConnectionState) error {
 	}
 	if len(state.VerifiedChains) > 0 && c.statements.current.Load().findIssuerLifetime(state) == nil {
 		return errors.New("the certificate's authority is not trusted for its role")
+	}
+	if err := c.trust.expiry.checkCertificate(state); err != nil {
+		return err
 	}
 	return protocol.CheckNodeCertificate(state.PeerCertificates, *c.trust.revokedNames.Load())
 }

@@ -2149,9 +2149,11 @@ type Command struct {
 	// revocations of that registrar's credentials when the code was issued. A later one cancels the code.
 	RegistrarRevocationCount *uint32 `protobuf:"varint,21,opt,name=registrar_revocation_count,json=registrarRevocationCount,proto3,oneof" json:"registrar_revocation_count,omitempty"`
 	// Only for a researcher's, reviewer's or registrar's command. A signed write has its validity in its payload.
-	Validity      *Validity `protobuf:"bytes,102,opt,name=validity,proto3" json:"validity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Validity *Validity `protobuf:"bytes,102,opt,name=validity,proto3" json:"validity,omitempty"`
+	// From cluster version 4, set whenever registrar_revocation_count is.
+	CodeConditions *CodeConditions `protobuf:"bytes,103,opt,name=code_conditions,json=codeConditions,proto3" json:"code_conditions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -2496,6 +2498,13 @@ func (x *Command) GetValidity() *Validity {
 	return nil
 }
 
+func (x *Command) GetCodeConditions() *CodeConditions {
+	if x != nil {
+		return x.CodeConditions
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2684,6 +2693,70 @@ func (*Command_ReconcileAccounts) isCommand_Kind() {}
 
 func (*Command_StoreDeviceReports) isCommand_Kind() {}
 
+// CodeConditions orders the redemption of an enrollment code against the events that end the code.
+type CodeConditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command is rejected from this ledger time.
+	ExpiryMs int64 `protobuf:"varint,1,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// The number of rotations of the ledger's secret when the code was verified. A later one cancels the code.
+	SecretGeneration uint32 `protobuf:"varint,2,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
+	// The number of closures of the patient's account when the code was issued. A later one cancels the code.
+	ClosureCount  uint32 `protobuf:"varint,3,opt,name=closure_count,json=closureCount,proto3" json:"closure_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeConditions) Reset() {
+	*x = CodeConditions{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeConditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeConditions) ProtoMessage() {}
+
+func (x *CodeConditions) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeConditions.ProtoReflect.Descriptor instead.
+func (*CodeConditions) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CodeConditions) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
+func (x *CodeConditions) GetSecretGeneration() uint32 {
+	if x != nil {
+		return x.SecretGeneration
+	}
+	return 0
+}
+
+func (x *CodeConditions) GetClosureCount() uint32 {
+	if x != nil {
+		return x.ClosureCount
+	}
+	return 0
+}
+
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
 type Record struct {
@@ -2717,7 +2790,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2802,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2815,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -2842,7 +2915,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[29]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2927,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[29]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2940,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -2925,7 +2998,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[30]
+	mi := &file_fedfence_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3010,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[30]
+	mi := &file_fedfence_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3023,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -3139,7 +3212,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x14MarkBenchmarkCluster\"P\n" +
 	"\bValidity\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
-	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"\xb3\x11\n" +
+	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"\xf9\x11\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -3186,9 +3259,14 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credential\x12A\n" +
 	"\x1aregistrar_revocation_count\x18\x15 \x01(\rH\x01R\x18registrarRevocationCount\x88\x01\x01\x121\n" +
-	"\bvalidity\x18f \x01(\v2\x15.fedfence.v1.ValidityR\bvalidityB\x06\n" +
+	"\bvalidity\x18f \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\x12D\n" +
+	"\x0fcode_conditions\x18g \x01(\v2\x1b.fedfence.v1.CodeConditionsR\x0ecodeConditionsB\x06\n" +
 	"\x04kindB\x1d\n" +
-	"\x1b_registrar_revocation_count\"\x96\x03\n" +
+	"\x1b_registrar_revocation_count\"\x7f\n" +
+	"\x0eCodeConditions\x12\x1b\n" +
+	"\texpiry_ms\x18\x01 \x01(\x03R\bexpiryMs\x12+\n" +
+	"\x11secret_generation\x18\x02 \x01(\rR\x10secretGeneration\x12#\n" +
+	"\rclosure_count\x18\x03 \x01(\rR\fclosureCount\"\x96\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -3254,7 +3332,7 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
 	(LogArchiveEvent_Kind)(0),    // 1: fedfence.v1.LogArchiveEvent.Kind
@@ -3286,42 +3364,43 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(*MarkBenchmarkCluster)(nil), // 27: fedfence.v1.MarkBenchmarkCluster
 	(*Validity)(nil),             // 28: fedfence.v1.Validity
 	(*Command)(nil),              // 29: fedfence.v1.Command
-	(*Record)(nil),               // 30: fedfence.v1.Record
-	(*Rejection)(nil),            // 31: fedfence.v1.Rejection
-	(*Result)(nil),               // 32: fedfence.v1.Result
-	(*Terms)(nil),                // 33: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 34: fedfence.v1.RoundConfig
-	(*Query)(nil),                // 35: fedfence.v1.Query
-	(StudyState)(0),              // 36: fedfence.v1.StudyState
-	(*RoundPlan)(nil),            // 37: fedfence.v1.RoundPlan
-	(*RoundCounts)(nil),          // 38: fedfence.v1.RoundCounts
-	(*ClippedShare)(nil),         // 39: fedfence.v1.ClippedShare
-	(*CountEstimate)(nil),        // 40: fedfence.v1.CountEstimate
-	(*RoundArrivals)(nil),        // 41: fedfence.v1.RoundArrivals
-	(*TurnUpdate)(nil),           // 42: fedfence.v1.TurnUpdate
-	(*Review)(nil),               // 43: fedfence.v1.Review
-	(*RotateSecret)(nil),         // 44: fedfence.v1.RotateSecret
-	(*StoreDeviceReports)(nil),   // 45: fedfence.v1.StoreDeviceReports
+	(*CodeConditions)(nil),       // 30: fedfence.v1.CodeConditions
+	(*Record)(nil),               // 31: fedfence.v1.Record
+	(*Rejection)(nil),            // 32: fedfence.v1.Rejection
+	(*Result)(nil),               // 33: fedfence.v1.Result
+	(*Terms)(nil),                // 34: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 35: fedfence.v1.RoundConfig
+	(*Query)(nil),                // 36: fedfence.v1.Query
+	(StudyState)(0),              // 37: fedfence.v1.StudyState
+	(*RoundPlan)(nil),            // 38: fedfence.v1.RoundPlan
+	(*RoundCounts)(nil),          // 39: fedfence.v1.RoundCounts
+	(*ClippedShare)(nil),         // 40: fedfence.v1.ClippedShare
+	(*CountEstimate)(nil),        // 41: fedfence.v1.CountEstimate
+	(*RoundArrivals)(nil),        // 42: fedfence.v1.RoundArrivals
+	(*TurnUpdate)(nil),           // 43: fedfence.v1.TurnUpdate
+	(*Review)(nil),               // 44: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 45: fedfence.v1.RotateSecret
+	(*StoreDeviceReports)(nil),   // 46: fedfence.v1.StoreDeviceReports
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	33, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	34, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	34, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	35, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	7,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	35, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
-	33, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	34, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
-	36, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
-	37, // 7: fedfence.v1.OpenRound.plan:type_name -> fedfence.v1.RoundPlan
+	36, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
+	34, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	35, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	37, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	38, // 7: fedfence.v1.OpenRound.plan:type_name -> fedfence.v1.RoundPlan
 	7,  // 8: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	38, // 9: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	39, // 10: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
-	40, // 11: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
-	41, // 12: fedfence.v1.Publish.arrivals:type_name -> fedfence.v1.RoundArrivals
-	42, // 13: fedfence.v1.Publish.turn_update:type_name -> fedfence.v1.TurnUpdate
-	35, // 14: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
-	38, // 15: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	41, // 16: fedfence.v1.AbortRound.arrivals:type_name -> fedfence.v1.RoundArrivals
-	42, // 17: fedfence.v1.AbortRound.turn_update:type_name -> fedfence.v1.TurnUpdate
+	39, // 9: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	40, // 10: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
+	41, // 11: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	42, // 12: fedfence.v1.Publish.arrivals:type_name -> fedfence.v1.RoundArrivals
+	43, // 13: fedfence.v1.Publish.turn_update:type_name -> fedfence.v1.TurnUpdate
+	36, // 14: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
+	39, // 15: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	42, // 16: fedfence.v1.AbortRound.arrivals:type_name -> fedfence.v1.RoundArrivals
+	43, // 17: fedfence.v1.AbortRound.turn_update:type_name -> fedfence.v1.TurnUpdate
 	23, // 18: fedfence.v1.Restore.seen_versions:type_name -> fedfence.v1.LostModel
 	23, // 19: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
 	23, // 20: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
@@ -3340,34 +3419,35 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	17, // 33: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
 	18, // 34: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
 	20, // 35: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	43, // 36: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	44, // 36: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
 	21, // 37: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
 	27, // 38: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
 	16, // 39: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
 	10, // 40: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
 	11, // 41: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
 	2,  // 42: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	44, // 43: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	45, // 43: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
 	22, // 44: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
 	24, // 45: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
 	25, // 46: fedfence.v1.Command.log_archive_event:type_name -> fedfence.v1.LogArchiveEvent
 	2,  // 47: fedfence.v1.Command.device_link:type_name -> fedfence.v1.SignedPayload
 	2,  // 48: fedfence.v1.Command.device_removal:type_name -> fedfence.v1.SignedPayload
 	19, // 49: fedfence.v1.Command.reconcile_accounts:type_name -> fedfence.v1.ReconcileAccounts
-	45, // 50: fedfence.v1.Command.store_device_reports:type_name -> fedfence.v1.StoreDeviceReports
+	46, // 50: fedfence.v1.Command.store_device_reports:type_name -> fedfence.v1.StoreDeviceReports
 	21, // 51: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
 	28, // 52: fedfence.v1.Command.validity:type_name -> fedfence.v1.Validity
-	29, // 53: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	3,  // 54: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	3,  // 55: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 56: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	30, // 57: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	31, // 58: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	30, // 53: fedfence.v1.Command.code_conditions:type_name -> fedfence.v1.CodeConditions
+	29, // 54: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	3,  // 55: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	3,  // 56: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 57: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	31, // 58: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	32, // 59: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -3416,7 +3496,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

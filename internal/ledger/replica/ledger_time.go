@@ -16,3 +16,10 @@ func (r *Replica) CommitTime(ctx context.Context) error {
 	}
 	return r.ReadBarrier(ctx)
 }
+
+// GetMajorityTime returns core.Core.GetMajorityTime.
+func (r *Replica) GetMajorityTime() (timeMs int64, confirmed bool) {
+	r.lockCore()
+	defer r.mutex.Unlock()
+	return r.core.GetMajorityTime()
+}

@@ -42,7 +42,7 @@ const (
 	GrantCountTable        Table = '1' // patient -> number of its rows in RejectedGrantTable
 	RejectionCountTable    Table = '2' // serial number of a certificate -> number of its rows in RejectedCallTable
 	StudyPartTable         Table = '3' // study, part number -> Terms or Query that the study's row omits
-	ClosureTable           Table = '6' // patient -> time at which the account was closed
+	ClosureTable           Table = '6' // patient -> time at which the account was closed, and the number of closures if above 1
 	RetirementTable        Table = '7' // study, index -> position of the approval that deferred the mandate's retirement
 	HistoryLossTable       Table = '8' // position -> HistoryLoss
 	DeviceLinkTable        Table = '+' // patient, key generation, device fingerprint -> AuditDevice

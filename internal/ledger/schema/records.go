@@ -128,7 +128,7 @@ func (r RecordRow) parseResult(repeated *fedfencev1.Command) (*fedfencev1.Record
 
 func RemoveAttemptFields(message *fedfencev1.Command) *fedfencev1.Command {
 	message = proto.CloneOf(message)
-	message.Credential, message.RegistrarRevocationCount, message.Validity = nil, nil, nil
+	message.Credential, message.RegistrarRevocationCount, message.CodeConditions, message.Validity = nil, nil, nil, nil
 	if create := message.GetCreateStudy(); create != nil {
 		create.ModelHolders = nil
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/x509"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
@@ -27,10 +28,8 @@ func (s *server) admitCredential(ctx context.Context, call *limits.Call, certifi
 		SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(ctx).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
 	}
 	call.Credential = credential
-	// The connection closes at the expiry, but that timer does not follow a step of the clock.
-	if s.node.ReadClock().After(certificate.NotAfter) {
-		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
-			"the credential with serial number %x expired at %v: an operator can renew it", credential.GetSerialNumber(), certificate.NotAfter)
+	if err := s.checkCredentialExpiry(credential); err != nil {
+		return err
 	}
 	// A certificate that looks revoked by name may have a registration that this replica has not applied.
 	if (len(call.Roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !call.ServedWhileRecovering {
@@ -42,5 +41,25 @@ func (s *server) admitCredential(ctx context.Context, call *limits.Call, certifi
 		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
 			"the credential with serial number %x is revoked: an operator can issue and register a new one for %s", credential.GetSerialNumber(), credential.GetHolder())
 	}
+	return s.checkCredentialExpiry(credential)
+}
+
+// checkCredentialExpiry asks the ledger's clock too, because this node's may be slow.
+// The connection closes at the expiry, but that timer does not follow a step of the clock.
+func (s *server) checkCredentialExpiry(credential *fedfencev1.Credential) error {
+	if majorityTimeMs, _ := s.replica.GetMajorityTime(); max(majorityTimeMs, s.node.ReadClock().UnixMilli()) > credential.GetExpiryMs() {
+		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
+			"the credential with serial number %x expired at %v: an operator can renew it", credential.GetSerialNumber(), time.UnixMilli(credential.GetExpiryMs()).UTC())
+	}
 	return nil
+}
+
+// shareMajorityTime makes the node's handshakes and connections expire certificates by the majority's clock too.
+// An unconfirmed time is not used: one that is ahead would keep out the peers that could correct it.
+func (s *server) shareMajorityTime() {
+	timeMs, isConfirmed := s.replica.GetMajorityTime()
+	if !isConfirmed {
+		timeMs = 0
+	}
+	s.node.SetMajorityTime(time.UnixMilli(timeMs))
 }

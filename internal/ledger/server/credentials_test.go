@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"crypto/x509"
+	"math/big"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -70,4 +73,20 @@ func TestSearchOfTheAccessLogWithoutAMatchIsLogged(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.GetAccesses(), expectedCount)
 	}
+}
+
+func TestReplicaWithASlowClockRefusesACredentialThatExpiredInLedgerTime(t *testing.T) {
+	s, _ := startSingleReplica(t)
+	var timeMs int64
+	require.Eventually(t, func() bool {
+		timeMs, _ = s.replica.GetLedgerTime()
+		return timeMs > 0
+	}, waitTimeout, time.Millisecond)
+	// The replica keeps its own configuration, and so the right clock.
+	s.node = &node.Config{ClockOffset: -24 * time.Hour}
+	admitCredential := func(expiry time.Time) error {
+		return s.admitCredential(t.Context(), limits.GetCall(t.Context()), &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: expiry})
+	}
+	require.NoError(t, admitCredential(time.UnixMilli(timeMs).Add(time.Hour)))
+	requireRejection(t, admitCredential(time.UnixMilli(timeMs).Add(-time.Second)), connect.CodeUnauthenticated, "CREDENTIAL_REVOKED")
 }

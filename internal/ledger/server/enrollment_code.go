@@ -32,6 +32,10 @@ type enrollmentCode struct {
 	mac           []byte
 	// secretTag is the generation of the ledger's secret modulo secretTagCount, or 0 before cluster version 3.
 	secretTag byte
+	// closureCount is that of the patient's account at the code's issue. It is in the MAC, and not in the text.
+	closureCount uint32
+	// secretGeneration is at most that of the secret which verified the MAC.
+	secretGeneration uint32
 }
 
 func (c enrollmentCode) encodeBody() []byte {
@@ -39,6 +43,9 @@ func (c enrollmentCode) encodeBody() []byte {
 }
 
 func (c enrollmentCode) computeMAC(key [32]byte, keyGeneration uint32) []byte {
+	if c.closureCount > 0 {
+		key = sha256.Sum256(binary.BigEndian.AppendUint32(key[:], c.closureCount))
+	}
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write(append(binary.BigEndian.AppendUint32(c.encodeBody(), keyGeneration), c.registrar...))
 	return mac.Sum(nil)[:enrollmentMACSize]
@@ -66,5 +73,8 @@ func parseEnrollmentCode(text string) (enrollmentCode, error) {
 	if err != nil || data[0]%(1<<enrollmentVersionBits) != enrollmentCodeVersion {
 		return enrollmentCode{}, cmp.Or(err, errors.New("code is malformed: its first digits name an unknown format version"))
 	}
-	return enrollmentCode{registrar, binary.BigEndian.Uint32(data[1:]), protocol.ID(data[5:]), data[enrollmentBodySize:], data[0] >> enrollmentVersionBits}, nil
+	return enrollmentCode{
+		registrar: registrar, expirySeconds: binary.BigEndian.Uint32(data[1:]), patient: protocol.ID(data[5:]),
+		mac: data[enrollmentBodySize:], secretTag: data[0] >> enrollmentVersionBits,
+	}, nil
 }

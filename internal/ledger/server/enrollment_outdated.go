@@ -12,7 +12,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// outdatedCodeDepth bounds the earlier key generations, and the earlier code keys, that are tried for one code.
+// outdatedCodeDepth bounds the earlier key generations, code keys and closure counts that are tried for one code.
 const outdatedCodeDepth = 8
 
 // buildRotation returns the command that redeems the code. Its request ID shows that a code created the generation.
@@ -26,14 +26,16 @@ func (c enrollmentCode) buildRotation(generation uint32, publicKey []byte) *fedf
 // checkOutdatedCode names the reason why a code cannot create the generation after currentGeneration.
 // It returns nil for a repetition, also after the code's expiry, so that a lost reply never loses a registered key.
 func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) error {
-	generation := s.findCodeGeneration(code, currentGeneration+1)
+	generation, closureCount := s.findCodeIssue(code, currentGeneration+1)
 	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
 	if generation == 0 && code.namesEarlierSecret(s.getTaggedSecretGeneration()) {
 		return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
 	} else if generation == 0 {
 		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
-	if generation > currentGeneration {
+	if generation > currentGeneration && closureCount < code.closureCount {
+		return rpcerror.WrapRejection(statemachine.RejectCodeOfClosedAccount())
+	} else if generation > currentGeneration {
 		return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}
 	registered, keyErr := s.ledger.GetPatientKey(code.patient, generation)
@@ -49,6 +51,17 @@ func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGenerat
 		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
 	}
 	return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
+}
+
+// findCodeIssue is findCodeGeneration for the closure counts through that of code. It also returns the one that matches.
+func (s enrollmentService) findCodeIssue(code enrollmentCode, maxGeneration uint32) (generation, closureCount uint32) {
+	for range outdatedCodeDepth {
+		if generation = s.findCodeGeneration(code, maxGeneration); generation != 0 || code.closureCount == 0 {
+			break
+		}
+		code.closureCount--
+	}
+	return generation, code.closureCount
 }
 
 // findCodeGeneration returns the key generation, at most maxGeneration, for which the code was issued, or 0.

@@ -36,6 +36,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 		}
 	}
 	key := s.deriveCodeKey(code.registrar)
+	code.closureCount = s.ledger.CountClosures(code.patient)
 	code.mac = code.computeMAC(key, currentGeneration+1)
 	return &fedfencev1.IssueEnrollmentCodeResponse{
 		Code: code.formatText(), PatientId: code.patient[:], KeyGeneration: currentGeneration + 1, ExpiryMs: code.getExpiryMs(),
@@ -48,7 +49,11 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if err != nil {
 		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "%v", err)
 	}
-	if err := s.awaitSecrets(ctx); err != nil {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	code.secretGeneration, code.closureCount = s.ledger.GetState().GetLedgerSecretGeneration(), s.ledger.CountClosures(code.patient)
+	if _, err := s.getSecrets(); err != nil {
 		return nil, err
 	}
 	revocationCount := s.countRegistrarRevocations(code.registrar)
@@ -83,15 +88,8 @@ func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
 // rotation names its generation. The request ID makes concurrent repetitions one command.
 // revocationCount is that of the key which verified the code.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, revocationCount int, generation uint32, publicKey []byte) (uint32, error) {
-	if estimateMs, _ := s.replica.GetLedgerTime(); estimateMs >= code.getExpiryMs() {
-		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
-			return 0, err
-		}
-	}
-	if nowMs := s.ledger.GetState().TimeMs; nowMs >= code.getExpiryMs() {
-		rejection := rpcerror.NewRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
-		rejection.TimeMs = nowMs
-		return 0, rpcerror.WrapRejection(rejection)
+	if err := s.checkCodeExpiry(ctx, code); err != nil {
+		return 0, err
 	}
 	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
 	if generation > 1 {
@@ -100,6 +98,31 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 	if s.ledger.GetState().ClusterVersion >= statemachine.QuotaClusterVersion {
 		command.RegistrarRevocationCount = new(uint32(revocationCount))
 	}
+	if s.ledger.GetState().ClusterVersion >= statemachine.ArchiveClusterVersion {
+		command.CodeConditions = &fedfencev1.CodeConditions{ExpiryMs: code.getExpiryMs(), SecretGeneration: code.secretGeneration, ClosureCount: code.closureCount}
+	}
 	record, err := s.commitAsCaller(pki.AttachIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err
+}
+
+// checkCodeExpiry rejects a code only once a committed entry shows its expiry, so that the rejection is final.
+func (s enrollmentService) checkCodeExpiry(ctx context.Context, code enrollmentCode) error {
+	estimateMs, isConfirmed := s.replica.GetLedgerTime()
+	if !isConfirmed {
+		// Ledger time has stopped, as it does after a pause of the replicas.
+		estimateMs = max(estimateMs, s.node.ReadClock().UnixMilli())
+	}
+	hasEstimatedExpiry := estimateMs >= code.getExpiryMs()
+	if hasEstimatedExpiry {
+		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
+			return err
+		}
+	}
+	if rejection := statemachine.CheckCodeExpiry(code.getExpiryMs(), s.ledger.GetState().TimeMs); rejection != nil {
+		return rpcerror.WrapRejection(rejection)
+	}
+	if hasEstimatedExpiry {
+		return rpcerror.NewUnavailable("the code has expired by this replica's clock, but no majority has confirmed that time")
+	}
+	return nil
 }

@@ -89,8 +89,8 @@ type guardedWriter struct {
 }
 
 func (w *guardedWriter) Write(data []byte) (int, error) {
-	// The revocation of a credential also ends its open calls and streams. The client's retry learns the cause.
-	if w.call.Credential != nil && w.server.ledger.IsCredentialRevoked(w.call.Credential) {
+	// The revocation or expiry of a credential also ends its open calls and streams. The client's retry learns the cause.
+	if credential := w.call.Credential; credential != nil && (w.server.ledger.IsCredentialRevoked(credential) || w.server.checkCredentialExpiry(credential) != nil) {
 		// Returning an error would end the body normally, and an empty body is a valid message.
 		panic(http.ErrAbortHandler)
 	}

@@ -31,9 +31,10 @@ type monitoredCall struct {
 	leaderlessTime            time.Duration
 }
 
-// monitorCalls runs the majorityMonitor until ctx ends.
+// monitorCalls runs the majorityMonitor until ctx ends. Its timer also serves shareMajorityTime.
 func (s *server) monitorCalls(ctx context.Context) {
 	s.majority.runUntilDone(ctx, func() bool {
+		s.shareMajorityTime()
 		// A replica that cannot send still receives its leader's heartbeats.
 		return s.checkLeader() && s.replica.HasLeaderRoundTrip() || s.replica.GetQueueDelay() > maxIdleQueueDelay
 	}, s.replica.IsServing)

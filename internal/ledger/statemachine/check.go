@@ -56,7 +56,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	if rejection := cmp.Or(r.checkClusterVersion(findValueVersion(c.Command)), r.checkValidity(c)); rejection != nil {
 		return rejection
 	}
-	if rejection := cmp.Or(r.checkCredential(c.Credential), r.checkCodeIssuer(c.Command), r.checkNodeTrust(c)); rejection != nil {
+	if rejection := cmp.Or(r.checkCredential(c.Credential), r.checkCodeIssuer(c.Command), r.checkCodeConditions(c), r.checkNodeTrust(c)); rejection != nil {
 		return rejection
 	}
 	switch kind := c.Kind.(type) {

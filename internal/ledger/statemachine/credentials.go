@@ -106,7 +106,7 @@ func (l *Ledger) CheckCredential(credential *fedfencev1.Credential) *fedfencev1.
 // checkCodeIssuer orders the redemption of an enrollment code against the revocation of its registrar.
 func (r rules) checkCodeIssuer(message *fedfencev1.Command) *fedfencev1.Rejection {
 	if count := message.RegistrarRevocationCount; count != nil && int(*count) != r.credentials.countRevocations(registrarHolderPrefix+message.Actor) {
-		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED, "code was cancelled by the revocation of its registrar's credential")
+		return newRejection(reasonCodeCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}
 	return nil
 }

@@ -38,6 +38,18 @@ func (s State) IsNodeRevoked(name string) bool {
 	return slices.ContainsFunc(s.NodeTrust.GetRevocations(), func(revocation *fedfencev1.NodeRevocation) bool { return revocation.Name == name })
 }
 
+// GetLedgerSecretGeneration returns the number of rotations of the ledger's secret since the last restore.
+func (s State) GetLedgerSecretGeneration() uint32 { return s.getSecretGeneration(ledgerRole) }
+
+func (s State) getSecretGeneration(role string) (generation uint32) {
+	for _, last := range s.NodeTrust.GetRotations() {
+		if last.Role == role {
+			generation = last.Generation
+		}
+	}
+	return generation
+}
+
 // checkNodeTrust checks a rotation, and orders a coordinator's command against its revocation.
 func (r rules) checkNodeTrust(c *command) *fedfencev1.Rejection {
 	switch kind := c.Kind.(type) {
@@ -52,12 +64,7 @@ func (r rules) checkNodeTrust(c *command) *fedfencev1.Rejection {
 }
 
 func (r rules) checkRotateSecret(rotation *fedfencev1.RotateSecret) *fedfencev1.Rejection {
-	expectedGeneration, revokedName := uint32(1), rotation.GetRevocation().GetName()
-	for _, last := range r.NodeTrust.GetRotations() {
-		if last.Role == rotation.Role {
-			expectedGeneration = last.Generation + 1
-		}
-	}
+	expectedGeneration, revokedName := r.getSecretGeneration(rotation.Role)+1, rotation.GetRevocation().GetName()
 	if rotation.Generation != expectedGeneration {
 		return newRejection(reasonAlreadyExists, "rotation is to generation %d, but the next one is %d", rotation.Generation, expectedGeneration)
 	}

@@ -49,7 +49,7 @@ func (s *store) openSnapshot(patient *protocol.PatientID) (opened *reader.Snapsh
 
 func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummary {
 	entry := r.store.patients.getPatient(patient)
-	summary := reader.PatientSummary{KeyGeneration: entry.getKeyGeneration(), ClosureTimeMs: r.store.closureTimes[patient]}
+	summary := reader.PatientSummary{KeyGeneration: entry.getKeyGeneration(), ClosureTimeMs: r.store.closures[patient].timeMs}
 	summary.Key, _ = r.store.keys.getCurrentKey(patient)
 	summary.Events, summary.HasAllEvents = entry.listEvents()
 	for link := range entry.iterateLinks() {

@@ -77,8 +77,8 @@ type store struct {
 	// unauthenticatedHashes has the hash of each row of storeUnauthenticatedGrant as a string key, so that other writes read no row.
 	unauthenticatedHashes    sync.Map
 	hasUnauthenticatedHashes atomic.Bool
-	// closureTimes has the ledger time at which each closed account was closed.
-	closureTimes       map[protocol.PatientID]int64
+	// closures has each closed account.
+	closures           map[protocol.PatientID]accountClosure
 	removedDevices     map[patientDevice]bool
 	expiringRejections expiringRejections
 

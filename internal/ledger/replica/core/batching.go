@@ -79,7 +79,7 @@ func (c *Core) isPacing() bool {
 // knows that it is a voter before its copy of a batch counts, which evaluateColdStart relies on.
 func (c *Core) isBatchDue() bool {
 	b := &c.leadership.batching
-	if !b.hasProposals() || c.writes.inFlight != nil || c.isLogFull() || c.isMembershipChanging() {
+	if !b.hasProposals() || c.writes.inFlight != nil || c.isLogFull() || c.isMembershipChanging() || c.isReconfirmingClock() {
 		return false
 	}
 	if c.isPacing() {

@@ -33,10 +33,34 @@ type ledgerClock struct {
 	clockSample
 	floorMs int64
 	floorAt time.Duration
+	// resumedAt is the monotonic time of the last discardClockSamples.
+	resumedAt time.Duration
+	// Until reconfirmUntil, a leader's batches wait for the confirmation that discardClockSamples ended.
+	reconfirmUntil time.Duration
+}
+
+// discardClockSamples ends the confirmation after a possible suspension of the machine.
+// Monotonic time does not advance in one, so every sample that it extends is behind.
+func (c *Core) discardClockSamples() {
+	if c.now < c.clock.validUntil {
+		c.clock.reconfirmUntil = c.now + statusTimeout
+	}
+	c.clock.validUntil, c.clock.resumedAt = min(c.clock.validUntil, c.now), c.now
+	for _, p := range c.peers {
+		p.clockSample = clockSample{}
+	}
+}
+
+// isReconfirmingClock lets a step of one wall clock, which looks like a suspension, cost a round trip and no entry its time.
+func (c *Core) isReconfirmingClock() bool {
+	return c.clock.validUntil <= c.now && c.now < c.clock.reconfirmUntil
 }
 
 // sampleClock reads the peer's wall clock from a probe that completes a round trip.
 func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe, roundTrip time.Duration) {
+	if time.Duration(probe.EchoMonotonicNs) < c.clock.resumedAt {
+		return // The round trip may include the suspension.
+	}
 	oneWay, previous := roundTrip/2, origin.clockSample
 	// A probe that a queue has delayed does not replace a more exact sample.
 	if oneWay > maxClockOffset || roundTrip > maxClockOffset && c.now < previous.validUntil && previous.uncertaintyMs < oneWay.Milliseconds() {
@@ -138,6 +162,12 @@ func (c *Core) getTimeAheadMs() int64 {
 		return aheadMs
 	}
 	return 0
+}
+
+// GetMajorityTime is GetLedgerTime, less the amount by which wrong clocks have left it ahead of the confirmed clock.
+func (c *Core) GetMajorityTime() (timeMs int64, confirmed bool) {
+	timeMs, confirmed = c.GetLedgerTime()
+	return timeMs - c.getTimeAheadMs(), confirmed
 }
 
 // storeLedgerTime lets the time that reads have reported outlast restarts. Once it has stopped, later records get that time.

@@ -208,7 +208,10 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 
 // SetTime sets the monotonic and wall time for the inputs that follow.
 func (c *Core) SetTime(monotonic time.Duration, wallTimeMs int64) {
-	c.now, c.wallTimeMs = monotonic, wallTimeMs
+	hasWallTimeJumped := c.wallTimeMs != 0 && wallTimeMs-c.wallTimeMs-(monotonic-c.now).Milliseconds() > maxClockOffset.Milliseconds()
+	if c.now, c.wallTimeMs = monotonic, wallTimeMs; hasWallTimeJumped {
+		c.discardClockSamples()
+	}
 }
 
 // AdvanceTick advances timeouts. They count ticks, not elapsed time, so that a replica

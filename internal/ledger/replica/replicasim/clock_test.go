@@ -78,6 +78,25 @@ func TestLedgerTimeDoesNotDecreaseWithoutClockMajority(t *testing.T) {
 	})
 }
 
+// To a replica, the suspension of its machine is a step of the wall clock in which no monotonic time passes.
+func TestNoEarlierTimeIsConfirmedAfterASuspension(t *testing.T) {
+	forEachSeed(t, []int{1, 3}, func(t *testing.T, s *simulation) {
+		s.RunFor(time.Second)
+		resumeTimeMs := s.GetTrueTimeMs() + time.Hour.Milliseconds()
+		for _, replica := range s.Replicas {
+			replica.ClockOffset = time.Hour
+		}
+		var clock *v1.HeartbeatResponse
+		for range 100 {
+			if clock = s.readClock(s.FindLeader()); clock.ClockConfirmed {
+				require.GreaterOrEqual(t, clock.TimeMs, resumeTimeMs-consent.MaxClockOffsetMs)
+			}
+			s.RunFor(5 * time.Millisecond)
+		}
+		require.True(t, clock.ClockConfirmed)
+	})
+}
+
 func TestDistantReplicasConfirmTheClock(t *testing.T) {
 	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
 		s.Network.MinDelay = 200 * time.Millisecond
