@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -39,6 +40,11 @@ func TestKeyReplacementsAndClosuresThatARestoreLostAreReapplied(t *testing.T) {
 
 	require.JSONEq(t, `{"disabled": ["`+ids["rotated"]+`", "`+ids["invited"]+`"], "closed": ["`+ids["closed"]+`", "`+ids["closed-later"]+`"]}`,
 		cli.requireSuccess("patient", "reapply", logPath, "--json"))
+	// After a second restore, the registrar names the file of this cluster directory.
+	expectedLog, expectedErr := os.ReadFile(logPath)
+	actualLog, actualErr := os.ReadFile(filepath.Join(cli.clusterDirectory, "account-changes.json"))
+	require.NoError(t, errors.Join(expectedErr, actualErr))
+	require.JSONEq(t, string(expectedLog), string(actualLog))
 	cli.requireFailure("key generation", "patient", "grant", cli.getPath("rotated"), "1", "--yes")
 	cli.requireFailure("key generation", "patient", "audit", cli.getPath("invited"))
 	require.Contains(t, cli.requireSuccess("patient", "audit", cli.getPath("closed")), "The account was closed")

@@ -39,11 +39,16 @@ func getAccountLogPath(cmd *cobra.Command) string {
 	return filepath.Join(command.GetClusterDirectory(cmd), accountLogName)
 }
 
-// logAccountChange only warns of a failure, because the ledger has acknowledged the change.
-func logAccountChange(cmd *cobra.Command, change accountChange) {
+// logAccountChange adds those of changes that the log lacks. It only warns of a failure, because the ledger has acknowledged them.
+func logAccountChange(cmd *cobra.Command, changes ...accountChange) {
 	log := accountLog{FormatVersion: accountLogFormatVersion}
 	if err := jsonfile.UpdateValue(getAccountLogPath(cmd), accountLogFormatVersion, &log, func() error {
-		log.Changes = append(log.Changes, change)
+		isLogged := make(map[accountChange]bool)
+		log.Changes = slices.DeleteFunc(append(log.Changes, changes...), func(change accountChange) bool {
+			isDuplicate := isLogged[change]
+			isLogged[change] = true
+			return isDuplicate
+		})
 		return nil
 	}); err != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the change is saved, but 'fedfence patient reapply' cannot repeat it after a restore:", command.UserText(err.Error()))
@@ -83,6 +88,9 @@ FILE is by default ` + accountLogName + ` in the cluster directory, to which 'in
 			err := command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
 				return record.reconcileAccounts(ctx, exchange, changes)
 			})
+			if len(changes) > 0 && err == nil {
+				logAccountChange(cmd, changes...) // A later restore may lose them again.
+			}
 			return errors.Join(err, command.PrintResult(cmd, record, record.printText))
 		},
 	}

@@ -27,6 +27,7 @@ func mergeBucket(ctx context.Context, directory, settingsPath string, startStage
 	if err != nil {
 		return nil, err
 	}
+	objects = &retryingStore{Store: objects}
 	var copyErr error
 	manifest, err = updateManifest(ctx, directory, manifest.Cluster, func(m *Manifest) error {
 		index, err := m.Snapshot.loadIndex(directory)

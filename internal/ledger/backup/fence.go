@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
@@ -36,6 +37,17 @@ func (f Findings) checkDecision(decision Decision) error {
 
 // fenceCluster makes every replica that reaches an archive halt. It then checks that the findings still hold.
 func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision Decision, options RestoreOptions) error {
+	if err := findings.checkDecision(decision); err != nil {
+		return err
+	}
+	// The findings may be old, and no node may have been reachable. A fence cannot be undone.
+	changedLocation, err := s.findChangedArchive(ctx, s.openTime)
+	if err != nil {
+		return err
+	} else if changedLocation != "" {
+		return fmt.Errorf("the previous cluster still serves, or did a moment ago: it wrote to %s during the restore. Stop its replicas and repeat the command, or pass --rehearse", changedLocation)
+	}
+	findings.IsServing = probeMajority(ctx, s.Cluster)
 	if err := findings.checkDecision(decision); err != nil || len(s.Cluster.RootKey) == 0 {
 		return err
 	}
@@ -54,18 +66,29 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 			return fmt.Errorf("write the fence to %s: %w", log.location, err)
 		}
 	}
-	if err := timeutil.Sleep(ctx, logarchive.FenceDelay); err != nil {
+	if changedLocation, err = s.findChangedArchive(ctx, time.Now()); err != nil {
 		return err
-	}
-	for _, log := range s.listArchives() {
-		if end, err := readEnd(ctx, log.archive); err != nil {
-			return err
-		} else if end != log.end {
-			return fmt.Errorf("a replica wrote to %s during the restore, and is fenced now: repeat the command", log.location)
-		}
+	} else if changedLocation != "" {
+		return fmt.Errorf("a replica wrote to %s during the restore, and is fenced now: repeat the command", changedLocation)
 	}
 	s.pollSurvivors(ctx, findings, options)
 	return findings.checkDecision(decision)
+}
+
+// findChangedArchive returns the location of an archive whose end has changed since OpenSources, or "".
+// It reads them logarchive.FenceDelay after startTime, which is also time for several heartbeats.
+func (s *Sources) findChangedArchive(ctx context.Context, startTime time.Time) (location string, _ error) {
+	for _, log := range s.listArchives() {
+		if err := timeutil.Sleep(ctx, logarchive.FenceDelay-time.Since(startTime)); err != nil {
+			return "", err
+		}
+		if end, err := readEnd(ctx, log.archive); err != nil {
+			return "", err
+		} else if end != log.end {
+			return log.location, nil
+		}
+	}
+	return "", nil
 }
 
 // recordSuccessor fails if another restore has recorded one since the findings. Of simultaneous restores, at most one passes the second check.

@@ -24,7 +24,7 @@ type Findings struct {
 	Summary   Summary
 	Verdict   Verdict
 	Survivors []Survivor
-	// IsServing is set if a ledger majority still answers a survivor.
+	// IsServing is set if a ledger majority still answers a survivor, or this command.
 	IsServing bool
 	// LacksWitnessLog is set if the cluster has a witness, and no source is an export.
 	LacksWitnessLog bool
@@ -95,8 +95,10 @@ func isSameLocation(a, b objectstore.Location) bool {
 
 // pollSurvivors adds their answers to f, and judges it again. It reports whether the silence of a running node is still too short.
 func (s *Sources) pollSurvivors(ctx context.Context, f *Findings, options RestoreOptions) (isPending bool) {
-	previous := f.Survivors
+	previous, isServing := f.Survivors, make(chan bool)
+	go func() { isServing <- probeMajority(ctx, s.Cluster) }()
 	f.Survivors = s.askSurvivors(ctx, cmp.Or(options.CredentialPath, provision.GetCredentialPath(s.ClusterDirectory, pki.RoleOperator)))
+	f.IsServing = <-isServing || f.IsServing
 	for index, survivor := range f.Survivors {
 		contact := survivor.Contact
 		if f.evidence.addContact(survivor.Name, contact, options.DiscardedIDs); contact.GetTimeMs() == 0 {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
@@ -47,6 +48,8 @@ type Sources struct {
 	// servedSuccessors are later clusters of which the sources have data.
 	servedSuccessors []protocol.ClusterID
 	key              *archivekey.PrivateKey
+	// openTime follows the reads of the logs' ends.
+	openTime time.Time
 }
 
 // OpenSources reads only the descriptions and ends of the sources.
@@ -63,6 +66,7 @@ func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
 			return nil, fmt.Errorf("source %s: %w", location, err)
 		}
 	}
+	s.openTime = time.Now()
 	if err := s.selectCluster(); err != nil {
 		return nil, err
 	}
@@ -125,7 +129,7 @@ func (s *Sources) openLocation(ctx context.Context, location string) error {
 }
 
 func (s *Sources) openEncryptedLogs(ctx context.Context, location string) error {
-	backend, err := objectstore.OpenLocation(location)
+	backend, err := openRetryingBackend(location)
 	if err != nil {
 		return err
 	}

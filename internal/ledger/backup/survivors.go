@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -70,24 +71,56 @@ func (s *Sources) findPeerAddress(aggregator protocol.Server) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
-func fetchContact(ctx context.Context, cluster *protocol.Cluster, credentialPath string, expected pki.Identity, address string) (*fedfencev1.LedgerContact, error) {
-	credential, _, err := pki.LoadCredential(credentialPath)
-	if err != nil {
-		return nil, fmt.Errorf("not asked, for lack of the operator's credential: %w", err)
-	}
+// newTransport accepts only the node of cluster with the expected identity.
+func newTransport(cluster *protocol.Cluster, expected pki.Identity, address string, credentials ...tls.Certificate) (*http.Transport, error) {
 	roots, err := cluster.NewCertPool()
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{
-		Certificates: []tls.Certificate{credential}, RootCAs: roots, ServerName: expected.Role.GetServerName(), MinVersion: tls.VersionTLS13,
+	return &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{
+		Certificates: credentials, RootCAs: roots, ServerName: expected.Role.GetServerName(), MinVersion: tls.VersionTLS13,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if actual, _ := pki.GetPeerIdentity(&state); actual != expected || slices.Contains(cluster.RevokedNodes, actual.Name) {
 				return fmt.Errorf("%s has the certificate of %v, expected an unrevoked one of %v", address, actual, expected)
 			}
 			return nil
 		},
-	}}
+	}}, nil
+}
+
+// probeMajority reports whether a replica or gateway completes a public read, which needs a majority and no credential.
+func probeMajority(ctx context.Context, cluster *protocol.Cluster) bool {
+	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
+	defer cancel()
+	var isServing atomic.Bool
+	var calls sync.WaitGroup
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways) {
+		calls.Go(func() {
+			transport, err := newTransport(cluster, pki.Identity{Role: pki.RoleLedger, Name: server.Name}, server.Address)
+			if err != nil {
+				return
+			}
+			defer transport.CloseIdleConnections()
+			studies := fedfencev1connect.NewStudyServiceClient(&http.Client{Transport: transport}, "https://"+server.Address)
+			if _, err := studies.GetClusterInfo(ctx, new(fedfencev1.GetClusterInfoRequest)); err == nil {
+				isServing.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isServing.Load()
+}
+
+func fetchContact(ctx context.Context, cluster *protocol.Cluster, credentialPath string, expected pki.Identity, address string) (*fedfencev1.LedgerContact, error) {
+	credential, _, err := pki.LoadCredential(credentialPath)
+	if err != nil {
+		return nil, fmt.Errorf("not asked, for lack of the operator's credential: %w", err)
+	}
+	transport, err := newTransport(cluster, expected, address, credential)
+	if err != nil {
+		return nil, err
+	}
 	defer transport.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()

@@ -86,6 +86,32 @@ func TestCopyOfTheArchiveIsNotACompleteLog(t *testing.T) {
 	require.True(t, clustertest.RequireJSON[restoreOutput](t, t.TempDir(), append(arguments, lost.archiveLocation)...).KeepsMandates)
 }
 
+func TestRestoreWithoutACredentialDoesNotReplaceALiveCluster(t *testing.T) {
+	e, backupDirectory := startArchivedExchange(t, 1), t.TempDir()
+	e.createBackup(backupDirectory)
+	requireRefusal := func(source string) {
+		clustertest.RequireFailure(t, "still serves", t.TempDir(), "restore", source, "--root", provision.GetRootPath(e.Directory),
+			"--credential", filepath.Join(t.TempDir(), "absent.pem"), "--confirm-incomplete")
+	}
+	requireRefusal(backupDirectory)
+
+	// The replica is now unreachable at the address in its archive, so only its heartbeats show that it serves.
+	require.NoError(t, e.TerminateNode("ledger-0"))
+	heartbeatDirectory := filepath.Join(e.archiveLocation, e.Description.ID.String(), "heartbeats")
+	earlierHeartbeats := hashFiles(t, heartbeatDirectory)
+	address, err := clustertest.NewPortPool(t).ReserveAddress()
+	require.NoError(t, err)
+	replica := clustertest.NewCommand(t, e.Directory, "ledger", "--node", provision.GetNodePath(e.Directory, "ledger-0"), "--listen", address)
+	require.NoError(t, replica.Start())
+	t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+	e.WaitUntil("the replica writes heartbeats", func() bool {
+		entries, _ := os.ReadDir(heartbeatDirectory)
+		return len(entries) > len(earlierHeartbeats)
+	})
+	requireRefusal(e.archiveLocation)
+	require.NoFileExists(t, filepath.Join(e.archiveLocation, e.Description.ID.String(), "fence"))
+}
+
 func TestSimultaneousRestoresPublishAtMostOneSuccessor(t *testing.T) {
 	lost := startArchivedExchange(t, 1)
 	lost.enrollAndGrant()
