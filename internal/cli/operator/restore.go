@@ -211,6 +211,9 @@ func printFindings(writer io.Writer, findings backup.Findings) {
 			fmt.Fprintf(writer, "%s\t%s\n", survivor.Name, command.FormatTime(timeMs))
 		}
 	}
+	if findings.ForeignDirectory != "" {
+		fmt.Fprintf(writer, "\n%s is not the directory of this cluster, and may lack its credentials and registrars. Name the right one with --previous-cluster.\n", findings.ForeignDirectory)
+	}
 	if findings.LacksWitnessLog {
 		fmt.Fprintln(writer, "\nNo source is the witness's log. The witness will refuse the restored ledger if that lacks a record that it has.\nAsk its administrator for 'fedfence witness export' of the replica with the highest position.")
 	}

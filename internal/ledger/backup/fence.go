@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -35,7 +36,7 @@ func (f Findings) checkDecision(decision Decision) error {
 	return nil
 }
 
-// fenceCluster makes every replica that reaches an archive halt. It then checks that the findings still hold.
+// fenceCluster makes every replica that reaches an archive halt, also those of the clusters from earlier restores. It then checks that the findings still hold.
 func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision Decision, options RestoreOptions) error {
 	if err := findings.checkDecision(decision); err != nil {
 		return err
@@ -46,6 +47,11 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 		return err
 	} else if changedLocation != "" {
 		return fmt.Errorf("the previous cluster still serves, or did a moment ago: it wrote to %s during the restore. Stop its replicas and repeat the command, or pass --rehearse", changedLocation)
+	}
+	for _, successor := range s.listSuccessorClusters() {
+		if probeMajority(ctx, successor) {
+			return fmt.Errorf("cluster %v, from an earlier restore of this log, still serves: stop its replicas, or pass --rehearse", successor.ID)
+		}
 	}
 	findings.IsServing = probeMajority(ctx, s.Cluster)
 	if err := findings.checkDecision(decision); err != nil || len(s.Cluster.RootKey) == 0 {
@@ -58,12 +64,14 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	if err == nil {
 		err = root.CheckCluster(s.Cluster)
 	}
-	if err != nil || len(s.listArchives()) == 0 {
+	if err != nil || len(s.listArchives())+len(s.successorArchives) == 0 {
 		return err
 	}
-	for _, log := range s.listArchives() {
-		if err := log.archive.WriteFence(ctx, root.SignMessage(node.GetFenceMessage(s.ClusterID))); err != nil {
-			return fmt.Errorf("write the fence to %s: %w", log.location, err)
+	for _, log := range slices.Concat(s.listArchives(), s.successorArchives) {
+		for _, cluster := range slices.Concat([]protocol.ClusterID{s.ClusterID}, findings.evidence.successors, options.DiscardedIDs) {
+			if err := s.writeFence(ctx, log.archive.GetSibling(cluster), root.SignMessage(node.GetFenceMessage(cluster))); err != nil {
+				return fmt.Errorf("write the fence of cluster %v to %s: %w", cluster, log.location, err)
+			}
 		}
 	}
 	if changedLocation, err = s.findChangedArchive(ctx, time.Now()); err != nil {
@@ -75,10 +83,28 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	return findings.checkDecision(decision)
 }
 
+// writeFence refuses the archive of another exchange, which a fence with the wrong signature would detach.
+func (s *Sources) writeFence(ctx context.Context, archive *logarchive.Archive, fence []byte) error {
+	if _, err := archive.OpenReader(ctx, s.key); errors.Is(err, logarchive.ErrWrongKey) {
+		return err
+	}
+	return archive.WriteFence(ctx, fence)
+}
+
+// listSuccessorClusters returns the distinct known descriptions of the clusters from earlier restores.
+func (s *Sources) listSuccessorClusters() (clusters []*protocol.Cluster) {
+	for _, cluster := range s.successorClusters {
+		if !slices.ContainsFunc(clusters, func(listed *protocol.Cluster) bool { return reflect.DeepEqual(listed, cluster) }) {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters
+}
+
 // findChangedArchive returns the location of an archive whose end has changed since OpenSources, or "".
 // It reads them logarchive.FenceDelay after startTime, which is also time for several heartbeats.
 func (s *Sources) findChangedArchive(ctx context.Context, startTime time.Time) (location string, _ error) {
-	for _, log := range s.listArchives() {
+	for _, log := range slices.Concat(s.listArchives(), s.successorArchives) {
 		if err := timeutil.Sleep(ctx, logarchive.FenceDelay-time.Since(startTime)); err != nil {
 			return "", err
 		}

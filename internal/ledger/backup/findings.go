@@ -28,12 +28,17 @@ type Findings struct {
 	IsServing bool
 	// LacksWitnessLog is set if the cluster has a witness, and no source is an export.
 	LacksWitnessLog bool
-	evidence        evidence
+	// ForeignDirectory is the previous cluster directory, if that belongs to another cluster.
+	ForeignDirectory string
+	evidence         evidence
 }
 
 func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options RestoreOptions) (f Findings, _ error) {
 	f.Summary, f.evidence = merged.GetSummary(), evidence{position: merged.Position, timeMs: merged.TimeMs, detachmentPosition: merged.DetachmentPosition}
 	f.LacksWitnessLog = s.Cluster.Witness != nil && len(s.exportPaths) == 0
+	if s.hasForeignDirectory {
+		f.ForeignDirectory = s.ClusterDirectory
+	}
 	f.evidence.omittedArchivePath = s.findOmittedArchive()
 	f.evidence.addSuccessors(slices.Concat(s.servedSuccessors, options.ReplacedIDs), nil)
 	for _, log := range s.logs.logs {
@@ -101,6 +106,9 @@ func (s *Sources) pollSurvivors(ctx context.Context, f *Findings, options Restor
 	f.IsServing = <-isServing || f.IsServing
 	for index, survivor := range f.Survivors {
 		contact := survivor.Contact
+		if survivor.successor != nil {
+			s.successorClusters = append(s.successorClusters, survivor.successor)
+		}
 		if f.evidence.addContact(survivor.Name, contact, options.DiscardedIDs); contact.GetTimeMs() == 0 {
 			continue
 		}

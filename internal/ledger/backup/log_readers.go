@@ -16,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func newStoredLog(location string, reader logReader) *storedLog {
@@ -37,7 +38,7 @@ func openUnencryptedLog(directory string) (*storedLog, error) {
 	if log.tail, err = manifest.removeTail(directory, manifest.Cluster); err != nil {
 		return nil, err
 	}
-	log.cluster, log.end = manifest.Cluster, logarchive.End{Position: manifest.Position, TimeMs: manifest.TimeMs}
+	log.clusterID, log.cluster, log.end = manifest.Cluster.ID, manifest.Cluster, logarchive.End{Position: manifest.Position, TimeMs: manifest.TimeMs}
 	for snapshot := manifest.Snapshot; snapshot != nil; snapshot = snapshot.Previous {
 		index, err := snapshot.loadIndex(directory)
 		if err != nil {
@@ -92,9 +93,12 @@ func markAbsentFile(err error) error {
 // encryptedReader is the logReader of a log archive or an encrypted backup.
 type encryptedReader struct{ *logarchive.Reader }
 
-func openEncryptedLog(ctx context.Context, location string, reader *logarchive.Reader) (_ *storedLog, err error) {
+func openEncryptedLog(ctx context.Context, location string, clusterID protocol.ClusterID, reader *logarchive.Reader) (_ *storedLog, err error) {
 	log := newStoredLog(location, encryptedReader{reader})
-	if log.cluster, err = reader.ReadCluster(ctx); err != nil {
+	log.clusterID = clusterID
+	if log.cluster, err = reader.ReadCluster(ctx); isDamage(err) {
+		log.descriptionDamage = err
+	} else if err != nil {
 		return nil, err
 	}
 	if log.end, err = readEnd(ctx, reader); err != nil {
@@ -103,10 +107,13 @@ func openEncryptedLog(ctx context.Context, location string, reader *logarchive.R
 	if !reader.IsBackup() {
 		log.archive = reader
 	}
-	if !reader.IsBackup() || !hasFile(getIndexPath(location, log.cluster.ID)) {
+	if !reader.IsBackup() || !hasFile(getIndexPath(location, clusterID)) {
 		return log, nil
 	}
-	index, err := loadBackupIndex(location, log.cluster.ID)
+	index, err := loadBackupIndex(location, clusterID)
+	if err != nil {
+		return nil, fmt.Errorf("%w. If the file is corrupt, move it away: only a backup with snapshots needs it", err)
+	}
 	log.end.Position, log.clusterDirectory = max(log.end.Position, index.Position), index.ClusterDirectory
 	for _, snapshot := range index.Snapshots {
 		log.segments = append(log.segments, snapshot.Segments...)
@@ -114,7 +121,7 @@ func openEncryptedLog(ctx context.Context, location string, reader *logarchive.R
 			return durable.WriteStream(path, fileMode, func(file io.Writer) error { return encryptedReader{reader}.copyChunks(ctx, snapshot.StateChunks, file) })
 		}
 	}
-	return log, err
+	return log, nil
 }
 
 // readEnd reads only the records after the heartbeat. With damage there, the end is not attached.

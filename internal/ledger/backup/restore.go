@@ -210,6 +210,9 @@ func (s *Sources) publishSuccessor(ctx context.Context, workDirectory string, re
 	}
 	if err == nil && result.Statement != nil {
 		result.InformedNodes = announceSuccessor(ctx, s.Cluster, result.Statement)
+		for _, replaced := range s.listSuccessorClusters() {
+			announceSuccessor(ctx, replaced, result.Statement)
+		}
 	}
 	return cmp.Or(err, context.Cause(ctx))
 }

@@ -23,17 +23,22 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
+func newFirstBatch(t *testing.T) logarchive.Batch {
+	record, err := proto.Marshal(&fedfencev1.Record{Position: 1})
+	require.NoError(t, err)
+	return logarchive.Batch{First: 1, Records: [][]byte{record}}
+}
+
 func TestSourcesAreReadFromABucketThatFailsEveryOtherRequest(t *testing.T) {
 	cluster, bucket, location := nodetest.NewCluster(t, 1, 1), objectstoretest.StartMockBucket(t), filepath.Join(t.TempDir(), "bucket.json")
 	require.NoError(t, jsonfile.WriteValue(location, bucket.Settings, fileMode))
 	backend, backendErr := objectstore.OpenLocation(location)
 	key, keyErr := archivekey.LoadPrivateKey(provision.GetRootPath(cluster.Directory))
-	record, recordErr := proto.Marshal(&fedfencev1.Record{Position: 1})
-	require.NoError(t, errors.Join(backendErr, keyErr, recordErr))
+	require.NoError(t, errors.Join(backendErr, keyErr))
 	writer, err := logarchive.New(backend, cluster.Description.ID).OpenWriter(t.Context(), key.DeriveWriterKey(cluster.Description.ID))
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(writer.WriteCluster(t.Context(), cluster.Description),
-		writer.WriteTail(t.Context(), logarchive.Batch{First: 1, Records: [][]byte{record}}), writer.WriteHeartbeat(t.Context(), logarchive.Heartbeat{Position: 1})))
+		writer.WriteTail(t.Context(), newFirstBatch(t)), writer.WriteHeartbeat(t.Context(), logarchive.Heartbeat{Position: 1})))
 	var requestCount atomic.Int64
 	bucket.SetInterceptor(func(*http.Request) int { return int(requestCount.Add(1)%2) * http.StatusServiceUnavailable })
 

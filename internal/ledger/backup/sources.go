@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
@@ -47,7 +46,12 @@ type Sources struct {
 	exportPaths []string
 	// servedSuccessors are later clusters of which the sources have data.
 	servedSuccessors []protocol.ClusterID
-	key              *archivekey.PrivateKey
+	// successorClusters and successorArchives are the descriptions and archives of those that the sources have.
+	successorClusters []*protocol.Cluster
+	successorArchives []*storedLog
+	// hasForeignDirectory is set if ClusterDirectory is not that of Cluster.
+	hasForeignDirectory bool
+	key                 *archivekey.PrivateKey
 	// openTime follows the reads of the logs' ends.
 	openTime time.Time
 }
@@ -55,11 +59,11 @@ type Sources struct {
 // OpenSources reads only the descriptions and ends of the sources.
 func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
 	s := &Sources{SourceOptions: options}
-	for _, location := range options.Locations {
-		s.ClusterDirectory = cmp.Or(s.ClusterDirectory, findClusterDirectory(location))
-	}
-	if path := provision.GetRootPath(s.ClusterDirectory); s.RootPath == "" && s.ClusterDirectory != "" && hasFile(path) {
-		s.RootPath = path
+	directories := listClusterDirectories(options)
+	for _, directory := range directories {
+		if path := provision.GetRootPath(directory.path); s.RootPath == "" && hasFile(path) {
+			s.RootPath = path
+		}
 	}
 	for _, location := range options.Locations {
 		if err := s.openLocation(ctx, location); err != nil {
@@ -67,7 +71,7 @@ func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
 		}
 	}
 	s.openTime = time.Now()
-	if err := s.selectCluster(); err != nil {
+	if err := s.selectCluster(directories); err != nil {
 		return nil, err
 	}
 	return s, s.openExports()
@@ -76,21 +80,6 @@ func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
 func hasFile(pathElements ...string) bool {
 	_, err := os.Stat(filepath.Join(pathElements...))
 	return err == nil
-}
-
-// findClusterDirectory returns "" if no directory with a certificate authority belongs to the source.
-func findClusterDirectory(location string) string {
-	candidates := []string{filepath.Join(location, ".."), filepath.Join(location, "..", "..")}
-	entries, _ := os.ReadDir(location) // openLocation reports an error.
-	for _, entry := range entries {
-		var cluster protocol.ClusterID
-		if cluster.UnmarshalText([]byte(entry.Name())) == nil {
-			if index, err := loadBackupIndex(location, cluster); err == nil {
-				candidates = append(candidates, index.ClusterDirectory)
-			}
-		}
-	}
-	return cmp.Or(slices.DeleteFunc(candidates, func(directory string) bool { return !hasFile(provision.GetAuthorityPath(directory)) })...)
 }
 
 func (s *Sources) openLocation(ctx context.Context, location string) error {
@@ -159,7 +148,7 @@ func (s *Sources) openEncryptedLogs(ctx context.Context, location string) error 
 		} else if err != nil {
 			return err
 		}
-		log, err := openEncryptedLog(ctx, location, reader)
+		log, err := openEncryptedLog(ctx, location, cluster, reader)
 		if err != nil {
 			return err
 		}
@@ -178,55 +167,4 @@ func hasLogObjects(ctx context.Context, backend objectstore.Backend, cluster pro
 		}
 	}
 	return false, nil
-}
-
-// selectCluster drops the sources of all but one cluster.
-func (s *Sources) selectCluster() error {
-	var clusters []*protocol.Cluster
-	for _, log := range s.logs.logs {
-		clusters = append(clusters, log.cluster)
-	}
-	for _, config := range s.nodes {
-		clusters = append(clusters, config.GetCluster())
-	}
-	if len(clusters) == 0 && len(s.exportPaths) > 0 {
-		own, err := protocol.LoadCluster(provision.GetClusterPath(s.ClusterDirectory))
-		if err != nil || s.ClusterDirectory == "" {
-			return errors.Join(errors.New("an export does not describe its cluster: name another source, or --previous-cluster"), err)
-		}
-		clusters = append(clusters, own)
-	}
-	if len(clusters) == 0 {
-		return errors.New("no source has records: name a log archive, a backup or the node directory of a replica")
-	}
-	if s.ClusterID == (protocol.ClusterID{}) {
-		s.ClusterID = slices.MaxFunc(clusters, func(a, b *protocol.Cluster) int { return cmp.Compare(len(a.PreviousIDs), len(b.PreviousIDs)) }).ID
-	}
-	for _, cluster := range clusters {
-		s.adoptDescription(cluster)
-	}
-	if s.Cluster == nil {
-		return fmt.Errorf("no source belongs to cluster %v", s.ClusterID)
-	}
-	for _, cluster := range clusters {
-		if slices.Contains(cluster.PreviousIDs, s.ClusterID) {
-			s.servedSuccessors = append(s.servedSuccessors, cluster.ID)
-		} else if cluster.ID != s.ClusterID && !slices.Contains(s.Cluster.PreviousIDs, cluster.ID) {
-			return fmt.Errorf("the sources belong to the clusters %v and %v, of which neither replaced the other", s.ClusterID, cluster.ID)
-		}
-	}
-	if own, err := protocol.LoadCluster(provision.GetClusterPath(s.ClusterDirectory)); err == nil && s.ClusterDirectory != "" {
-		s.adoptDescription(own)
-	}
-	s.logs.logs = slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.cluster.ID != s.ClusterID })
-	// A backup is not authenticated, so it only supplies what the archives lack.
-	s.logs.logs = append(s.listArchives(), slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.archive != nil })...)
-	s.nodes = slices.DeleteFunc(s.nodes, func(config *node.Config) bool { return config.Cluster.ID != s.ClusterID })
-	return nil
-}
-
-func (s *Sources) adoptDescription(cluster *protocol.Cluster) {
-	if cluster.ID == s.ClusterID && (s.Cluster == nil || cluster.Sequence >= s.Cluster.Sequence) {
-		s.Cluster = mergeTrust(cluster, cmp.Or(s.Cluster, cluster))
-	}
 }

@@ -22,8 +22,11 @@ import (
 // storedLog is one cluster's committed history in a log archive or a backup.
 type storedLog struct {
 	logReader
-	location string
-	cluster  *protocol.Cluster
+	location  string
+	clusterID protocol.ClusterID
+	// cluster is nil, and descriptionDamage set, if the log has no intact description. selectCluster supplies one for the logs that it keeps.
+	cluster           *protocol.Cluster
+	descriptionDamage error
 	// end is what the log once reached, whether or not its files are intact.
 	end logarchive.End
 	// snapshots write a state to a path, by its position.

@@ -29,6 +29,8 @@ type Survivor struct {
 	// Contact is nil if Err is set.
 	Contact *fedfencev1.LedgerContact
 	Err     error
+	// successor is the cluster that has replaced the previous one according to the node, or nil.
+	successor *protocol.Cluster
 }
 
 func listServers(cluster *protocol.Cluster) []protocol.Server {
@@ -49,12 +51,11 @@ func (s *Sources) askSurvivors(ctx context.Context, credentialPath string) []Sur
 		calls.Go(func() { successors <- fetchSuccessor(ctx, s.Cluster, server.Address) })
 		calls.Go(func() {
 			contact, err := fetchContact(ctx, s.Cluster, credentialPath, pki.Identity{Role: role, Name: server.Name}, address)
-			if err != nil {
-				if successor := <-successors; successor != nil {
-					contact, err = &fedfencev1.LedgerContact{SuccessorId: successor.ID[:]}, nil
-				}
+			successor := <-successors
+			if err != nil && successor != nil {
+				contact, err = &fedfencev1.LedgerContact{SuccessorId: successor.ID[:]}, nil
 			}
-			survivors[index] = Survivor{server.Name, contact, err}
+			survivors[index] = Survivor{server.Name, contact, err, successor}
 		})
 	}
 	calls.Wait()

@@ -51,7 +51,6 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 		{"*/records/*", nil, "lacks the record at position 1,"},
 		{"*/models/*/*", flipBit, "does not match its checksum"},
 		{"*/models/*/*", nil, "is damaged"},
-		{"*/cluster", nil, "absent"},
 		{"*/backup.json", func(data []byte) []byte {
 			return bytes.Replace(data, []byte(`"format_version": 1`), []byte(`"format_version": 2`), 1)
 		}, "has format_version 2, expected 1"},
@@ -73,6 +72,13 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 		remaining, err := fs.Glob(os.DirFS(target), "*")
 		require.NoError(t, err)
 		require.Empty(t, remaining)
+	}
+	// A restore takes a lost description from the cluster directory that made the backup.
+	for _, name := range []string{"cluster", "format"} {
+		damaged := copyDirectory(t, intact)
+		require.NoError(t, os.Remove(findFile(t, damaged, "*", name)))
+		clustertest.RequireFailure(t, "absent", t.TempDir(), "backup", "verify", damaged)
+		require.EqualValues(t, position, rehearseRestore(t, damaged)["position"])
 	}
 	clustertest.RequireFailure(t, "is not empty, and is never overwritten", e.Directory, "restore", intact)
 	clustertest.RequireFailure(t, "is neither empty nor a backup", e.Directory, "backup", e.Directory)

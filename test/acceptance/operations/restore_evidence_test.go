@@ -18,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
@@ -144,6 +145,20 @@ func TestRestoreFromCopiesFindsTheSuccessorAtThePreviousAddresses(t *testing.T) 
 	startExchange(t, localcluster.Options{Directory: directory})
 	lost.changeConsent(new(eventLog), p, true)
 	clustertest.RequireFailure(t, "has already replaced this one", t.TempDir(), append([]string{"restore", "--root", provision.GetRootPath(lost.Directory), "--confirm-complete"}, copies...)...)
+}
+
+func TestSecondRestoreOfALogFencesTheFirstSuccessor(t *testing.T) {
+	lost, directory := startArchivedExchange(t, 1), t.TempDir()
+	lost.destroyLedgers()
+	lost.killNodes(pki.RoleAggregator)
+	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", lost.archiveLocation, "--confirm-incomplete")...)...)
+	first := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout})}
+	first.waitForAttachment()
+	arguments := lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--cluster-id", lost.Description.ID.String(), "--confirm-incomplete")...)
+	clustertest.RequireFailure(t, "still serves", t.TempDir(), arguments...)
+	require.NoError(t, first.StopNodes())
+	clustertest.RequireOutput(t, t.TempDir(), arguments...)
+	clustertest.RequireFailure(t, node.ErrFenced.Error(), directory, "ledger", "--node", provision.GetNodePath(directory, "ledger-0"))
 }
 
 func TestSecondRestoreOfALogSkipsTheVersionNumbersOfTheFirst(t *testing.T) {

@@ -75,12 +75,17 @@ type Archive struct {
 	backend objectstore.Backend
 	cluster protocol.ClusterID
 	prefix  string
+	// probeName is that of the object whose presence shows that the store answers.
+	probeName string
 }
 
 // New performs no I/O.
 func New(backend objectstore.Backend, cluster protocol.ClusterID) *Archive {
-	return &Archive{backend, cluster, cluster.String() + "/"}
+	return &Archive{backend, cluster, cluster.String() + "/", formatName}
 }
+
+// GetSibling returns the archive of another cluster at the same location.
+func (a *Archive) GetSibling(cluster protocol.ClusterID) *Archive { return New(a.backend, cluster) }
 
 // ListClusters returns the clusters that have a directory in backend.
 func ListClusters(ctx context.Context, backend objectstore.Backend) (clusters []protocol.ClusterID, err error) {
@@ -147,7 +152,7 @@ func (a *Archive) getContent(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (a *Archive) checkReachability(ctx context.Context) error {
-	_, err := a.getUnconfirmedContent(ctx, formatName)
+	_, err := a.getUnconfirmedContent(ctx, a.probeName)
 	return markUnreachable(err)
 }
 

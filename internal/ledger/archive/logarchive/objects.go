@@ -68,13 +68,14 @@ func (w *Writer) checkFormat(ctx context.Context) error {
 }
 
 // OpenReader returns ErrWrongKey if the archive has another key, and ErrAbsent if the store has no archive of the cluster.
-// Without an intact format object, the other objects are still readable, and each failure is ErrUnreachable.
+// Without an intact format object, the cluster object takes its place.
 func (a *Archive) OpenReader(ctx context.Context, key *archivekey.PrivateKey) (*Reader, error) {
 	isBackup, err := a.checkKey(ctx, key.GetPublicKey())
 	if IsAbsentOrDamaged(err) {
 		var content []byte
 		if content, err = a.getUnconfirmedContent(ctx, clusterName); !errors.Is(err, ErrAbsent) {
 			isBackup, err = bytes.HasSuffix(content, backupTag), markUnreachable(err)
+			a = &Archive{a.backend, a.cluster, a.prefix, clusterName}
 		}
 	}
 	if err != nil {

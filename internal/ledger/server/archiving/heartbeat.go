@@ -13,7 +13,11 @@ import (
 func (s *session) writeHeartbeats(ctx context.Context) error {
 	var storedCluster *protocol.Cluster
 	var storedSequence uint64
+	var refreshTime time.Time
 	writeOnce := func() error {
+		if time.Since(refreshTime) >= scrubInterval { // Writing them again repairs any damage.
+			storedCluster, storedSequence, refreshTime = nil, 0, time.Now()
+		}
 		writeContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		if cluster := s.config.Node.GetCluster(); cluster != storedCluster {
