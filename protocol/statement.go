@@ -43,12 +43,12 @@ func (c *Cluster) ApplyStatement(statement []byte) (*Cluster, error) {
 		return nil, fmt.Errorf("verify statement: %w", err)
 	case slices.Contains(next.PreviousIDs, c.ID):
 		// A restore may not know its predecessor's last sequence number.
-		return next, nil
 	case next.ID == c.ID && next.Sequence == c.Sequence:
 		return c, nil
 	case next.Sequence <= c.Sequence || slices.Contains(c.PreviousIDs, next.ID):
 		return nil, ErrOutdatedStatement
 	case next.ID == c.ID:
+		next.LogComplete = next.LogComplete && len(c.PreviousIDs) <= len(next.PreviousIDs)
 		next.Ledgers, next.Gateways, next.Aggregators = c.Ledgers, c.Gateways, c.Aggregators
 		next.RevokedNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.RevokedNodes, c.RevokedNodes))))
 		if len(c.RetiredCheckpointKeys) > len(next.RetiredCheckpointKeys) {
@@ -58,15 +58,27 @@ func (c *Cluster) ApplyStatement(statement []byte) (*Cluster, error) {
 		// Both were restored from one cluster, and the later restore did not name the earlier one.
 		next.PreviousIDs, next.LogComplete = append(next.PreviousIDs, c.ID), false
 	}
+	// No statement names a cluster that the default case has added, but the client may have stored writes for it.
+	laterID := c.ID
+	for _, id := range slices.Backward(c.PreviousIDs) {
+		if lineage := append(slices.Clip(next.PreviousIDs), next.ID); !slices.Contains(lineage, id) {
+			next.PreviousIDs = slices.Insert(next.PreviousIDs, slices.Index(lineage, laterID), id)
+		}
+		laterID = id
+	}
 	return next, nil
 }
 
-func (c *Cluster) verifyStatement(statement []byte) (*Cluster, error) {
+// ParseStatement returns the description in statement, without verifying its signature.
+func ParseStatement(statement []byte) (*Cluster, error) {
 	if len(statement) < ed25519.SignatureSize {
 		return nil, fmt.Errorf("length is %d bytes, expected at least %d", len(statement), ed25519.SignatureSize)
 	}
-	signature, content := statement[:ed25519.SignatureSize], statement[ed25519.SignatureSize:]
-	next, err := ParseCluster(content, "in the statement")
+	return ParseCluster(statement[ed25519.SignatureSize:], "in the statement")
+}
+
+func (c *Cluster) verifyStatement(statement []byte) (*Cluster, error) {
+	next, err := ParseStatement(statement)
 	switch {
 	case err != nil:
 		return nil, err
@@ -77,6 +89,7 @@ func (c *Cluster) verifyStatement(statement []byte) (*Cluster, error) {
 	case len(c.RootKey) == 0 && c.VerifyAuthoritySignature(next.EncodeRootEndorsement(), next.RootEndorsement) != nil:
 		return nil, errors.New("root_endorsement is not by the certificate authority of the cluster file")
 	}
+	signature, content := statement[:ed25519.SignatureSize], statement[ed25519.SignatureSize:]
 	return next, next.VerifyRootSignature(append([]byte(StatementDomain), content...), signature)
 }
 

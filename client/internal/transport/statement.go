@@ -26,6 +26,8 @@ const (
 	minSearchInterval, maxSearchInterval = 2 * time.Second, time.Minute
 	// searchServerCount bounds the servers that one search tries.
 	searchServerCount = 3
+	// searchAddressCount bounds the addresses of earlier descriptions that one search tries.
+	searchAddressCount = 8
 )
 
 // errClusterChanged ends the attempts of a call, which then starts again with the servers and authorities of a new statement.
@@ -37,11 +39,13 @@ type trustAnchor struct {
 	roots   *x509.CertPool
 	// replaced is closed once a later version is in use.
 	replaced chan struct{}
+	// earlierServers are those that this process knew under the earlier clusters.
+	earlierServers []protocol.Server
 }
 
 func newTrustAnchor(cluster *protocol.Cluster) (*trustAnchor, error) {
 	roots, err := cluster.NewCertPool()
-	return &trustAnchor{cluster, roots, make(chan struct{})}, err
+	return &trustAnchor{cluster: cluster, roots: roots, replaced: make(chan struct{})}, err
 }
 
 func (a *trustAnchor) isReplaced() bool {
@@ -61,8 +65,7 @@ func (d *Directory) WatchCluster() (*protocol.Cluster, <-chan struct{}) {
 
 // ApplyStoredStatement returns cluster itself unless the file at path has a valid, later statement.
 func ApplyStoredStatement(cluster *protocol.Cluster, path string) *protocol.Cluster {
-	data, _ := os.ReadFile(path) // A revocation must not depend on the file, and servers supply the statement again.
-	for _, statement := range protocol.DecodeStatements(data) {
+	for _, statement := range readStatements(path) {
 		if next, err := cluster.ApplyStatement(statement); err == nil {
 			cluster = next
 		}
@@ -70,7 +73,13 @@ func ApplyStoredStatement(cluster *protocol.Cluster, path string) *protocol.Clus
 	return cluster
 }
 
-// storeStatement keeps a later statement that another process has stored.
+// readStatements returns the last stored statement of each cluster that a client has followed, oldest first.
+func readStatements(path string) [][]byte {
+	data, _ := os.ReadFile(path) // A revocation must not depend on the file, and servers supply the statement again.
+	return protocol.DecodeStatements(data)
+}
+
+// storeStatement keeps a later statement that another process has stored, and those of earlier clusters.
 func storeStatement(path string, cluster *protocol.Cluster, statement []byte) error {
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -85,7 +94,11 @@ func storeStatement(path string, cluster *protocol.Cluster, statement []byte) er
 	if ApplyStoredStatement(cluster, path) != cluster {
 		return nil
 	}
-	return durable.WriteFile(path, protocol.EncodeStatements(statement), 0o600)
+	earlier := slices.DeleteFunc(readStatements(path), func(stored []byte) bool {
+		described, err := protocol.ParseStatement(stored)
+		return err != nil || described.ID == cluster.ID
+	})
+	return durable.WriteFile(path, protocol.EncodeStatements(append(earlier, statement)...), 0o600)
 }
 
 // applyStatement ignores a statement that is invalid or outdated, because its sender is not authenticated.
@@ -106,11 +119,13 @@ func (d *Directory) applyStatement(statement []byte, path string) {
 			slog.Warn("the root key's statement was not stored, so a restart must fetch it again", "error", err)
 		}
 	}
+	anchor.earlierServers = previous.anchor.earlierServers
 	if d.anchor = anchor; next.ID == previous.anchor.cluster.ID {
 		names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.revoked.names, next.RevokedNodes))))
 		// The tag of the retained entries makes a server resend a revocation that only the new authority verifies.
 		d.adoptList(previous.list, protocol.ComputeServerListTag(previous.list.EncodeHeader()), revokedNodes{names, previous.revoked.learned})
 	} else {
+		anchor.earlierServers = slices.Concat(anchor.earlierServers, previous.list.Ledgers, previous.list.Aggregators)
 		d.isLearned.Store(false)
 		d.adoptClusterFile()
 	}
@@ -172,7 +187,38 @@ type successorSearch struct {
 	interval time.Duration
 }
 
-// searchSuccessor returns at once. After a restore at other addresses, only a surviving aggregator can name them.
+// listEarlierAddresses returns the addresses of the cluster file and of the clusters that the client has left, except the current ones.
+func (t *Transport) listEarlierAddresses() (addresses []string) {
+	current, clusters := t.Directory.current.Load(), []*protocol.Cluster{t.Directory.clusterFile}
+	for _, statement := range readStatements(t.options.StatementPath) {
+		if cluster, err := protocol.ParseStatement(statement); err == nil {
+			clusters = append(clusters, cluster)
+		}
+	}
+	servers := current.anchor.earlierServers
+	for _, cluster := range clusters {
+		if cluster.ID != current.anchor.cluster.ID {
+			servers = slices.Concat(servers, cluster.Ledgers, cluster.Gateways, cluster.Aggregators)
+		}
+	}
+	currentServers := slices.Concat(current.ledgers.listAll(), current.aggregators.listAll())
+	for _, server := range servers {
+		if !slices.Contains(addresses, server.Address) && !slices.ContainsFunc(currentServers, func(known *Server) bool { return known.Address == server.Address }) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
+// fetchFromEarlierAddresses finds the cluster that has replaced a discarded restore. It asks concurrently, because most addresses have no server.
+func (t *Transport) fetchFromEarlierAddresses(fetches *sync.WaitGroup) {
+	addresses := t.listEarlierAddresses()
+	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), searchAddressCount)] {
+		fetches.Go(func() { _ = t.fetchStatement(context.Background(), addresses[index]) })
+	}
+}
+
+// searchSuccessor returns at once. After a restore at other addresses, only a surviving aggregator or a server at an earlier address can name them.
 func (t *Transport) searchSuccessor() {
 	search := &t.search
 	if !search.mutex.TryLock() {
@@ -185,7 +231,10 @@ func (t *Transport) searchSuccessor() {
 		} else if elapsed > 2*maxSearchInterval {
 			search.interval = 0
 		}
+		var fetches sync.WaitGroup
+		t.fetchFromEarlierAddresses(&fetches)
 		_ = t.fetchFromAny(context.Background(), t.Directory.current.Load().aggregators.listAll())
+		fetches.Wait()
 		search.lastTime, search.interval = time.Now(), min(max(2*search.interval, minSearchInterval), maxSearchInterval)
 	}()
 }

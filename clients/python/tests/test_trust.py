@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 import fedfence
 from fedfence.encoding import encode_base64
-from fedfence.trust import ClusterDescription
+from fedfence.trust import ClusterDescription, ClusterTrust
 
 ROOT_KEY = Ed25519PrivateKey.generate()
 
@@ -109,3 +109,38 @@ def test_client_finds_a_successor_through_a_surviving_aggregator(cluster, study,
         with pytest.raises(fedfence.RejectionError):
             writer.call_ledger("PatientService/Write", {})
         assert reader.cluster_id == writer.cluster_id == cluster.build_client().cluster_id
+
+
+def test_client_remembers_the_ids_and_addresses_of_the_clusters_that_it_has_left(tmp_path, monkeypatch):
+    statements = {}
+
+    def describe_host(lineage, sequence):
+        servers = [{"name": "node", "address": f"{lineage[-1]}:1"}]
+        return describe_cluster(lineage, sequence) | {"ledgers": servers, "aggregators": servers}
+
+    def request_statement(address, _timeout_seconds):
+        if address not in statements:
+            raise ConnectionRefusedError
+        return statements[address]
+
+    def start_client():
+        return ClusterTrust(ClusterDescription.parse_json(describe_host("a", 0)), tmp_path, 1, lambda _: None)
+
+    def follow_statement(host, lineage, sequence):
+        """Return the lineage of a new process after its search, which equals that after a restart."""
+        content = json.dumps(describe_host(lineage, sequence)).encode()
+        statements.clear()
+        statements[f"{host}:1"] = ROOT_KEY.sign(b"fedfence/cluster-statement/1 " + content) + content
+        trust = start_client()
+        trust.search_successor(trust.description.servers[1:])
+        wait_until(lambda: trust.description.sequence == sequence)
+        assert start_client().description.previous_ids == trust.description.previous_ids
+        return "".join(cluster_id.hex()[0] for cluster_id in [*trust.description.previous_ids, trust.description.id])
+
+    monkeypatch.setattr("fedfence.trust._request_statement", request_statement)
+    assert follow_statement("a", "ab", 1) == "ab"
+    # The restore "c" does not name "b".
+    assert follow_statement("b", "ac", 2) == follow_statement("c", "ac", 3) == "abc"
+    # The restore "d" never starts, and "e" is at the address of "c".
+    assert follow_statement("c", "acd", 4) == "abcd"
+    assert follow_statement("c", "acde", 5) == "abcde"

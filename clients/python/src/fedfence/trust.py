@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from pathlib import Path
 
 from cryptography import x509
@@ -36,6 +37,9 @@ _MIN_FETCH_INTERVAL_SECONDS = 1.0
 # The interval between searches doubles within these bounds while no replica answers.
 _MIN_SEARCH_INTERVAL_SECONDS, _MAX_SEARCH_INTERVAL_SECONDS = 2.0, 60.0
 _SEARCH_SERVER_COUNT = 3
+# Bounds the addresses of earlier descriptions that one search tries.
+_SEARCH_ADDRESS_COUNT = 8
+_PARSE_ERRORS = (InvalidDataError, LookupError, TypeError, ValueError, AttributeError, RecursionError)
 
 
 @dataclass(frozen=True)
@@ -88,22 +92,33 @@ class ClusterDescription:
         """Return the description that follows this one, or this one if `statement` is invalid or not later."""
         try:
             signed = self._verify_statement(statement)
-        except (InvalidSignature, InvalidDataError, LookupError, TypeError, ValueError, AttributeError, RecursionError):
+        except (InvalidSignature, *_PARSE_ERRORS):
             return self
         # A restore may not know its predecessor's last sequence number.
         if self.id in signed.previous_ids:
-            return signed
+            return self._add_unnamed_ids(signed)
         if signed.sequence <= self.sequence or signed.id in self.previous_ids:
             return self
         if signed.id == self.id:
+            is_complete = signed.is_log_complete and len(self.previous_ids) <= len(signed.previous_ids)
             # The servers of the cluster file may be proxies.
-            return replace(signed, servers=self.servers, revoked_nodes=signed.revoked_nodes + self.revoked_nodes)
+            signed = replace(signed, servers=self.servers, revoked_nodes=signed.revoked_nodes + self.revoked_nodes)
+            return self._add_unnamed_ids(replace(signed, is_log_complete=is_complete))
         # Both were restored from one cluster, and the later restore did not name the earlier one.
-        return replace(signed, previous_ids=[*signed.previous_ids, self.id], is_log_complete=False)
+        signed = replace(signed, previous_ids=[*signed.previous_ids, self.id], is_log_complete=False)
+        return self._add_unnamed_ids(signed)
+
+    def _add_unnamed_ids(self, signed: "ClusterDescription") -> "ClusterDescription":
+        """Keep the predecessors that no statement names, because the client may have stored writes for them."""
+        lineage = [*signed.previous_ids, signed.id]
+        for later_id, cluster_id in pairwise(reversed([*self.previous_ids, self.id])):
+            if cluster_id not in lineage:
+                lineage.insert(lineage.index(later_id), cluster_id)
+        return replace(signed, previous_ids=lineage[:-1])
 
     def _verify_statement(self, statement: bytes) -> "ClusterDescription":
         signature, content = statement[:_SIGNATURE_SIZE], statement[_SIGNATURE_SIZE:]
-        signed = ClusterDescription.parse_json(json.loads(content))
+        signed = _parse_statement(statement)
         if signed.exchange_id != self.exchange_id or signed.root_key != (self.root_key or signed.root_key):
             raise InvalidSignature
         if not self.root_key:
@@ -111,6 +126,11 @@ class ClusterDescription:
             verify_authority_signature(self.ca_certificate, endorsement.encode(), signed.root_endorsement)
         ed25519.Ed25519PublicKey.from_public_bytes(signed.root_key).verify(signature, _STATEMENT_DOMAIN + content)
         return signed
+
+
+def _parse_statement(statement: bytes) -> ClusterDescription:
+    """It does not verify the signature."""
+    return ClusterDescription.parse_json(json.loads(statement[_SIGNATURE_SIZE:]))
 
 
 def _request_statement(address: str, timeout_seconds: float) -> bytes:
@@ -133,8 +153,12 @@ def _request_statement(address: str, timeout_seconds: float) -> bytes:
     raise ValueError("the certificate carries no statement")
 
 
+def _sample_servers(servers: list[Server], max_count: int) -> list[Server]:
+    return random.sample(servers, min(len(servers), max_count))
+
+
 class ClusterTrust:
-    """Follows the root key's statements, and stores the latest. It is safe for concurrent use."""
+    """Follows the root key's statements, and stores the latest of each cluster. It is safe for concurrent use."""
 
     def __init__(
         self,
@@ -149,6 +173,8 @@ class ClusterTrust:
         directory = Path(state_directory or Path(config_directory, "fedfence")).resolve()
         self.path = directory / f"trust-{description.exchange_id.hex()}.pem"
         self.description = self._apply_stored_statement(description)
+        # The cluster file, and the descriptions that this process has left.
+        self._earlier_descriptions = [description]
         self._timeout_seconds, self._use_description = timeout_seconds, use_description
         self._lock, self._search_lock = threading.Lock(), threading.Lock()
         self._fetch_times: dict[str, float] = defaultdict(lambda: -math.inf)
@@ -166,17 +192,27 @@ class ClusterTrust:
         with self._lock:
             if (description := self.description.apply_statement(statement)) is not self.description:
                 self._store_statement(description, statement)
+                self._earlier_descriptions.append(self.description)
                 self.description = description
                 self._use_description(description)
                 self._fetch_times.clear()
         return True
 
     def search_successor(self, aggregators: list[Server]) -> None:
-        """Return at once. After a restore at other addresses, only a surviving aggregator can name them."""
+        """Return at once. Only a surviving aggregator, or a server at an earlier address, can name new addresses."""
 
         def run_search() -> None:
             try:
-                any(map(self.fetch_statement, random.sample(aggregators, min(len(aggregators), _SEARCH_SERVER_COUNT))))
+                # Most of these addresses have no server, so none may wait for another.
+                threads = [
+                    threading.Thread(target=self.fetch_statement, args=[server], daemon=True)
+                    for server in _sample_servers(self._list_earlier_servers(), _SEARCH_ADDRESS_COUNT)
+                ]
+                for thread in threads:
+                    thread.start()
+                any(map(self.fetch_statement, _sample_servers(aggregators, _SEARCH_SERVER_COUNT)))
+                for thread in threads:
+                    thread.join()
             finally:
                 self._search_time = time.monotonic()
                 self._search_lock.release()
@@ -188,19 +224,38 @@ class ClusterTrust:
                 self._search_interval_seconds = _MIN_SEARCH_INTERVAL_SECONDS
             threading.Thread(target=run_search, daemon=True).start()
 
-    def _apply_stored_statement(self, description: ClusterDescription) -> ClusterDescription:
+    def _list_earlier_servers(self) -> list[Server]:
+        """Return those of the clusters that the client has left. One may have replaced a discarded restore."""
+        descriptions = [*self._earlier_descriptions, *self._read_statements().values()]
+        earlier = [description for description in descriptions if description.id != self.description.id]
+        servers = [server for description in earlier for server in description.servers if server.role != "site"]
+        current_addresses = {server.address for server in self.description.servers}
+        return list({server.address: server for server in servers if server.address not in current_addresses}.values())
+
+    def _read_statements(self) -> dict[bytes, ClusterDescription]:
+        """Return the stored statements, oldest first, each with its unverified description."""
+        statements = {}
         # A revocation must not depend on the file, and servers supply the statement again.
-        with suppress(OSError, ValueError):
+        with suppress(OSError):
             for encoded in re.findall(_PEM_FORMAT % b"([^-]*)", self.path.read_bytes()):
-                description = description.apply_statement(base64.b64decode(encoded))
+                with suppress(*_PARSE_ERRORS):
+                    statement = base64.b64decode(encoded)
+                    statements[statement] = _parse_statement(statement)
+        return statements
+
+    def _apply_stored_statement(self, description: ClusterDescription) -> ClusterDescription:
+        for statement in self._read_statements():
+            description = description.apply_statement(statement)
         return description
 
     def _store_statement(self, description: ClusterDescription, statement: bytes) -> None:
-        """Keep a later statement that another process has stored."""
+        """Keep a later statement that another process has stored, and those of earlier clusters."""
         try:
             self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             with lock_file(self.path, 1.0):
                 if self._apply_stored_statement(description) is description:
-                    write_file(self.path, _PEM_FORMAT % base64.encodebytes(statement))
+                    earlier = [key for key, stored in self._read_statements().items() if stored.id != description.id]
+                    blocks = [_PEM_FORMAT % base64.encodebytes(item) for item in [*earlier, statement]]
+                    write_file(self.path, b"".join(blocks))
         except OSError as error:
             logging.getLogger("fedfence").warning("a restart must fetch the root key's statement again: %s", error)
