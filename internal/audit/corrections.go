@@ -25,7 +25,11 @@ func (study *studyState) checkExcluder(record *fedfencev1.Record) error {
 		return study.checkOwner(record.GetCommand().GetActor())
 	}
 	role, _, _ := strings.Cut(record.GetCommand().GetCredential().GetHolder(), "/")
-	return cmp.Or(study.checkNotClosed(), compareField("role of the credential", role, "reviewer"))
+	err := compareField("role of the credential", role, "reviewer")
+	if record.GetFormatVersion() >= archiveFormatVersion && study.Round != nil {
+		return err // The open round of a closed study still uses its mandates.
+	}
+	return cmp.Or(study.checkNotClosed(), err)
 }
 
 func (study *studyState) excludePatients(indexes []uint32, position uint64) error {

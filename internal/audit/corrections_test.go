@@ -58,3 +58,16 @@ func TestReplayNamesViolationsOfConfigRollbackAndExclusion(t *testing.T) {
 		f.requireFault(f.forgeExport(f.alterLeaves(test.name, test.alter)), f.positions[test.faultName], test.expected)
 	}
 }
+
+func TestReplayAcceptsAnExclusionFromTheOpenRoundOfAClosedStudy(t *testing.T) {
+	f := newPrivateFixture(t)
+	f.clusterVersion = archiveFormatVersion
+	f.commitCommand("regrant 3", f.signGrant(f.patients[3], f.positions["grant 3"], newScope(5, "USD"), distantExpiryMs))
+	f.openRound("open last")
+	f.commitCommand("close", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{
+		SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_CLOSED},
+	}})
+	f.commitCommand("exclude", newExclusion(0, &fedfencev1.Credential{SerialNumber: []byte{9}, Holder: "reviewer/actor", ExpiryMs: distantExpiryMs}))
+	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
+	require.NoError(t, err)
+}

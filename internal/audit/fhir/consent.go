@@ -106,7 +106,9 @@ func hasLostCoverage(mandate *fedfencev1.AuditMandate) bool {
 }
 
 func formatState(mandate *fedfencev1.AuditMandate, study *fedfencev1.Study) string {
-	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE && study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
+	// A closed study finishes its open round.
+	hasEnded := study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED && study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN
+	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE && hasEnded {
 		return "study_closed"
 	}
 	if hasLostCoverage(mandate) {

@@ -166,6 +166,12 @@ func TestConsentForAClosedStudyIsInactive(t *testing.T) {
 	require.Equal(t, []any{"superseded", "revoked", "suspended", "expired", "study_closed"}, selectPath(consents, "extension.valueCode"))
 }
 
+func TestConsentForAClosedStudyIsActiveUntilItsOpenRoundEnds(t *testing.T) {
+	source := newSource()
+	source.Studies[0].State, source.Studies[0].LastRound = fedfencev1.StudyState_STUDY_STATE_CLOSED, &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_OPEN}
+	require.Contains(t, selectPath(decodeBundle(t, source), "entry.resource.status"), "active")
+}
+
 // A reinstated study uses the mandate again without a new signature, so the export must not report its end.
 func TestConsentForASuspendedStudyStaysActive(t *testing.T) {
 	source := newSource()

@@ -156,3 +156,15 @@ func BenchmarkCorrections(b *testing.B) {
 		})
 	}
 }
+
+func TestExclusionFencesTheRoundThatIsOpenAtTheClosureOfItsStudy(t *testing.T) {
+	s := newScript(t)
+	publication := s.openVersion(0)
+	s.commitOperation(s.newStateChange(privateStudy, studyClosed, 0))
+	s.commitOperation(s.newExclusion(0))
+	s.requireRejected(publication, reasonMandateNotCovering, "1 of 1 mandates")
+	abort := s.newAbort(privateStudy)
+	abort.command.GetAbortRound().Round = s.getStudy().LastRound.Number
+	s.commitOperation(abort)
+	s.requireRejected(s.newExclusion(0), reasonStudyNotActive, "is closed")
+}

@@ -33,6 +33,8 @@ func (r rules) checkExcluder(message *fedfencev1.Command, studyID uint32) *fedfe
 		return r.checkOwner(message.Actor, studyID)
 	case !isFromReviewer(message):
 		return newRejection(reasonInvalidArgument, "credential has the holder %q, expected a reviewer", message.GetCredential().GetHolder())
+	case r.ClusterVersion >= ArchiveClusterVersion && r.getStudy(studyID).GetLastRound().GetState() == roundOpen:
+		return nil // The open round of a closed study still uses its mandates.
 	}
 	return r.checkStudyNotClosed(studyID)
 }

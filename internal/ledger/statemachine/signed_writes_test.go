@@ -145,3 +145,12 @@ func TestLinkedDevicesAreBounded(t *testing.T) {
 	s.requireReasons(reasonAlreadyExists, links[0])
 	s.requireReasons(0, s.wrapPayload(&protocol.DeviceLink{Header: s.newHeader(), Validity: s.newValidity(), Key: s.key}))
 }
+
+func TestGrantOfAnEarlierClusterVersionCannotNameARemovedDevice(t *testing.T) {
+	s := newScript(t)
+	s.requireReasons(0, s.wrapPayload(&protocol.DeviceRemoval{Header: s.newHeader(), Key: s.key}))
+	grant := s.newWrite(t, 1, privateStudy, &scopes[0], 1<<40).grant
+	grant.Header = s.newHeader()
+	require.False(t, grant.Validity.IsSet())
+	s.requireReasons(reasonDeviceRemoved, s.wrapPayload(grant))
+}
