@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,6 +93,35 @@ func TestPauseOfAllServersDuringACollectionMovesNoStudy(t *testing.T) {
 			})
 			r.requireCompleteVersion()
 			require.Equal(t, epoch, r.getStudy(1).GetEpoch())
+		})
+	}
+}
+
+// Neither the new leader nor the restarted aggregator knows the others, which hold every update.
+func TestAggregatorThatRestartsDuringAnElectionAwaitsTheOthers(t *testing.T) {
+	for _, delay := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			r := newSpreadRound(t)
+			r.runUntilBeforeClose(time.Second)
+			restarted := r.findProcess(r.getStudy(1).GetCoordinator())
+			for _, replica := range r.Replicas {
+				replica.CrashProcess()
+			}
+			restarted.crashProcess()
+			r.startAggregator(slices.Index(r.processes[:], restarted))
+			r.RunFor(2 * time.Second)
+			for _, replica := range r.Replicas {
+				replica.StartProcess()
+				for _, p := range r.processes {
+					if p.name != restarted.name {
+						r.Network.BlockLink(p.name, replica.Name)
+					}
+				}
+			}
+			r.waitUntil("the ledger is healthy", r.IsHealthy)
+			r.RunFor(delay)
+			r.Network.UnblockLinks()
+			r.requireCompleteVersion()
 		})
 	}
 }

@@ -80,6 +80,7 @@ func (e *exchange) startAggregator(index int) {
 	binary.BigEndian.PutUint64(config.ScheduleKey[:], e.jitterSeed)
 	p.coordinator = coordinator.New(coordinator.Config{
 		Name: p.name, Site: e.getSite(p.name), Links: p.links, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler),
+		ConfiguredNames: []string{getAggregatorName(0), getAggregatorName(1), getAggregatorName(2)},
 		PlanRound: func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan {
 			return p.aggregator.PlanRound(study, timeMs)
 		},

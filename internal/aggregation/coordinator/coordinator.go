@@ -64,6 +64,8 @@ type Config struct {
 	// Name is the name of this aggregator.
 	Name, Site string
 	View       *view.View
+	// ConfiguredNames are the aggregators of the cluster file. Others may have joined, and some may have left.
+	ConfiguredNames []string
 	// PlanRound returns the plan of a round that opens at timeMs.
 	PlanRound func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan
 	// Links is the process's table. It defaults to an empty one.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -49,7 +48,7 @@ func (p *publication) countMandates(manifest *roaring.Bitmap) *fedfencev1.RoundC
 	counts.Excluded, counts.Outliers = uint32(excluded.GetCardinality()), uint32(c.outliers.GetCardinality())
 	counts.Expired, counts.Lost = p.countExpired(roaring.AndNot(excluded, c.outliers)), uint32(lost.GetCardinality())
 	// An aggregator sends its first tally within two steps of the round's opening.
-	roundAge := time.Duration(p.round.GetCloseTimeMs()-p.round.GetOpenTimeMs()+p.getDelayMs()) * time.Millisecond
+	roundAge := p.getRoundAge()
 	for _, dropped := range c.dropped {
 		presence := p.config.View.GetPresence()
 		peer, isListed := presence.FindAggregator(dropped.peer.Name)

@@ -14,6 +14,25 @@ import (
 // With a failover, it stays within the 10 s for which a fault may delay a version.
 const holderSilenceTimeout = 6 * time.Second
 
+// canAwaitShares reports whether the publication deadline leaves time for a collection with the longest timeout.
+func (p *publication) canAwaitShares() bool {
+	return p.getRemainingMs() > publicationReserveMs+(p.GetTimeouts().GetCollectTimeout()<<maxTimeoutDoublingCount).Milliseconds()
+}
+
+// awaitsUnlistedAggregators reports whether presence may lack a holder of the round's updates
+// that has not failed. That requires both this process and the leader to have started during the round.
+func (p *publication) awaitsUnlistedAggregators(presence view.Presence) bool {
+	now := p.config.Environment.ReadClock()
+	if now.Sub(presence.StartTime) >= p.getRoundAge() || !p.canAwaitShares() {
+		return false
+	}
+	return !presence.Complete || now.Sub(p.config.View.GetStallEndTime(now)) < holderSilenceTimeout &&
+		slices.ContainsFunc(p.config.ConfiguredNames, func(name string) bool {
+			_, isListed := presence.FindAggregator(name)
+			return !isListed
+		})
+}
+
 // checkMissingShares returns an error if a later step, here or at a successor, should repeat the collection that began
 // at startTime. hasMissingUpdates means that the tallies have an accepted update that the collection lacks.
 func (p *publication) checkMissingShares(startTime time.Time, hasMissingUpdates bool) error {
@@ -23,9 +42,7 @@ func (p *publication) checkMissingShares(startTime time.Time, hasMissingUpdates 
 			return fmt.Errorf("resigned: %d of %d ready aggregators did not answer", count, c.readyCount)
 		}
 	}
-	// The repetition needs time for one timeout at its longest.
-	repeatTime := p.GetTimeouts().GetCollectTimeout() << maxTimeoutDoublingCount
-	if names := p.listAwaitedHolders(hasMissingUpdates); len(names) > 0 && p.getRemainingMs() > publicationReserveMs+repeatTime.Milliseconds() {
+	if names := p.listAwaitedHolders(hasMissingUpdates); len(names) > 0 && p.canAwaitShares() {
 		p.awaitCount++
 		return fmt.Errorf("awaiting %v, which may hold updates that no other aggregator has supplied", names)
 	}
@@ -35,7 +52,7 @@ func (p *publication) checkMissingShares(startTime time.Time, hasMissingUpdates 
 // listAwaitedHolders returns the aggregators that may hold an acknowledged update that the collection lacks, and that have not failed.
 func (p *publication) listAwaitedHolders(hasMissingUpdates bool) (names []string) {
 	c, presence, now := p.collection, p.config.View.GetPresence(), p.config.Environment.ReadClock()
-	roundAge := time.Duration(p.round.GetCloseTimeMs()-p.round.GetOpenTimeMs()+p.getDelayMs()) * time.Millisecond
+	roundAge := p.getRoundAge()
 	// holders may have accepted or mirrored updates in the round. Of unknownHolders, even the accepted sets are unknown, because tallies lag.
 	var holders, unknownHolders []view.Peer
 	for _, dropped := range c.dropped {

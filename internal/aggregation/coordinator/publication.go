@@ -72,12 +72,16 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 			d.discardNoise()
 		}
 	}()
+	presence := d.config.View.GetPresence()
 	p := &publication{
 		Driver: d, study: study, round: study.GetLastRound(), stopHoldRenewal: func() {},
-		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence().RestrictToCoordinator(d.config.Name)),
+		collection: newCollection(d.config.Environment, study, presence.RestrictToCoordinator(d.config.Name)),
 	}
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed)
+	}
+	if p.awaitsUnlistedAggregators(presence) {
+		return errors.New("awaiting the aggregators that have not yet reached the new ledger leader")
 	}
 	if d.awaitedRound != p.round.GetNumber() {
 		d.awaitedRound, d.awaitCount = p.round.GetNumber(), 0
@@ -147,6 +151,11 @@ func (p *publication) getRemainingMs() int64 {
 func (p *publication) getDelayMs() int64 {
 	timeMs, _ := p.config.View.GetTime(p.config.Environment.ReadClock())
 	return timeMs - p.round.GetCloseTimeMs()
+}
+
+// getRoundAge returns the time since the round opened.
+func (p *publication) getRoundAge() time.Duration {
+	return time.Duration(p.round.GetCloseTimeMs()-p.round.GetOpenTimeMs()+p.getDelayMs()) * time.Millisecond
 }
 
 // attemptPublish collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.

@@ -78,8 +78,12 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 	s.environment, s.ownership = &environment{server: s}, newOwnershipLog(config.Name, config.Logger, config.Metrics)
 	s.contacts = newContactTracker(config, s.view)
 	macKey, scheduleKey := deriveKeys(config.GetSecrets())
+	var configuredNames []string
+	for _, aggregator := range config.Cluster.Aggregators {
+		configuredNames = append(configuredNames, aggregator.Name)
+	}
 	s.coordinator = coordinator.New(coordinator.Config{
-		Name: config.Name, Site: config.Site, View: s.view, Links: &s.links, Environment: s.environment, Logger: config.Logger,
+		Name: config.Name, Site: config.Site, View: s.view, Links: &s.links, Environment: s.environment, Logger: config.Logger, ConfiguredNames: configuredNames,
 		PlanRound: func(study *fedfencev1.Study, timeMs int64) *fedfencev1.RoundPlan {
 			return s.aggregator.PlanRound(study, timeMs)
 		},

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -62,6 +63,7 @@ func (v *View) ConfirmFreshness(reply *fedfencev1.HeartbeatResponse, requestedAt
 		v.stallEndTime = repliedAt
 	}
 	v.presence = previous.mergeHeartbeat(reply, interval)
+	v.presence.StartTime = cmp.Or(previous.StartTime, repliedAt.Add(-time.Duration(reply.GetLeaderTenureMs())*time.Millisecond))
 	v.notifyWatchers(true, !previous.hasSameReadiness(v.presence))
 }
 

@@ -75,7 +75,9 @@ type Presence struct {
 	// Complete is true once the leader has listened for long enough that an
 	// aggregator missing from Aggregators is not ready.
 	Complete bool
-	Replicas []*fedfencev1.Member
+	// StartTime is the start of the first leader that has answered this process. Aggregators may lack one that no leader has heard since.
+	StartTime time.Time
+	Replicas  []*fedfencev1.Member
 	// LeaderSite is the site of the ledger leader.
 	LeaderSite string
 	// ClusterVersion is 0 if the leader knows none above 3.
