@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client/internal/transport"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,12 +28,17 @@ type Participant[F any] struct {
 	// AllStudies replaces Study. One check-in then serves every mandate that names the device,
 	// and the functions below that read data or train run concurrently for different studies.
 	AllStudies bool
-	// ReadColumns returns the values of one data field that the mandate permits. It must read only the field's listed columns.
+	// ReadColumns returns the values of one data field that the mandate permits. Its Columns are followed by those of the criteria.
+	// If F is a map by column, the library removes all but the field's own. Any other F must have only the listed columns.
+	// With criteria, F must map each column to a slice, and the library removes the rows that do not meet them.
 	// In a private study it is also called before a session's first check-in. After its error, the device spends no budget.
 	ReadColumns func(protocol.Field) (F, error)
 	// ReadField can replace ReadColumns. It receives no columns, so the device skips every round of a study that has ever removed one.
+	// Unless F is a map by column, it serves only a field whose one column has the field's name.
 	ReadField func(name string) (F, error)
-	// CheckStudy, if set, returns an error if the Trainer lacks the study's code, or cannot read records that it loads itself. It precedes a session's
+	// RecordFilter is set only for the built-in models and the phone library, which select the rows and columns themselves.
+	RecordFilter *consent.RecordFilter
+	// CheckStudy, if set, returns an error if the Trainer lacks the study's code, or cannot read its records. It precedes a session's
 	// first check-in and each charge of the budget, and must not depend on a model. With AllStudies, a private study needs it or CheckRound.
 	CheckStudy func(study uint32, terms *protocol.Terms) error
 	// IsEligible, if set, reports whether the device has records that meet the signed terms. Terms with criteria require it.

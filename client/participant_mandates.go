@@ -18,8 +18,6 @@ type studyState struct {
 	retryTime time.Time
 	// isReady is set from a successful checkReadiness until the end of the session, or an ErrNotReady.
 	isReady bool
-	// trainerSlot has an element while the Trainer runs for a private study.
-	trainerSlot chan struct{}
 }
 
 func (s *studyState) awaitsReadiness() bool { return errors.Is(s.stopErr, ErrNotReady) }
@@ -66,8 +64,7 @@ func (s *participantSession[F]) adoptMandates(state PatientState) (retryTime tim
 }
 
 func (s *participantSession[F]) getStudyState(mandate Mandate) *studyState {
-	previous := s.studies[mandate.Grant.Study]
-	if previous != nil && previous.mandate.Position == mandate.Position {
+	if previous := s.studies[mandate.Grant.Study]; previous != nil && previous.mandate.Position == mandate.Position {
 		return previous
 	}
 	if s.OnMandate != nil {
@@ -75,10 +72,7 @@ func (s *participantSession[F]) getStudyState(mandate Mandate) *studyState {
 		defer s.reportMutex.Unlock()
 		s.OnMandate(mandate)
 	}
-	if previous != nil {
-		return &studyState{mandate: mandate, trainerSlot: previous.trainerSlot}
-	}
-	return &studyState{mandate: mandate, trainerSlot: make(chan struct{}, 1)}
+	return &studyState{mandate: mandate}
 }
 
 // copyStudyState is for the fields that a turn changes: terms, expiryTime and isReady.
@@ -118,7 +112,10 @@ func (s *participantSession[F]) checkMandate(study *studyState, isExhausted bool
 	if err == nil {
 		err = s.checkReadiness(study.mandate, known.terms)
 	}
-	s.recordStatus(study.mandate, err, false)
+	// A model could select whose trainer blocks, and so who reports.
+	if !errors.Is(err, errTrainerBlocked) {
+		s.recordStatus(study.mandate, err, false)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if study.isReady = err == nil; !study.terms.isAdopted {

@@ -24,16 +24,21 @@ type roundError struct{ error }
 
 func (e roundError) Unwrap() error { return e.error }
 
-func (p *Participant[F]) readField(field protocol.Field) (values F, err error) {
+func (p *Participant[F]) readField(field protocol.Field, criteria []protocol.Criterion) (values F, err error) {
 	if p.ReadColumns != nil {
+		field.Columns = addCriteriaColumns(field.Columns, criteria)
 		values, err = p.ReadColumns(field)
 	} else {
 		values, err = p.ReadField(field.Name)
 	}
-	if err != nil {
-		err = readError{fmt.Errorf("%w: read field %s: %w", ErrNotReady, field.Name, err)}
+	return values, wrapReadError(field, err)
+}
+
+func wrapReadError(field protocol.Field, err error) error {
+	if err == nil {
+		return nil
 	}
-	return values, err
+	return readError{fmt.Errorf("%w: read field %s: %w", ErrNotReady, field.Name, err)}
 }
 
 func (p *Participant[F]) checkStudy(study uint32, terms *protocol.Terms) (err error) {
@@ -66,22 +71,41 @@ func (p *Participant[F]) checkReadiness(mandate Mandate, terms mandateTerms) err
 	if err := p.checkStudy(mandate.Grant.Study, terms.current); err != nil || !terms.current.Privacy.IsPrivate() {
 		return err
 	}
-	_, err := p.probeFields(p.listReadableFields(mandate, terms))
-	return err
+	if err := p.Patient.getTrainerSlot(mandate.Grant.Study).checkBlockingCall(); err != nil {
+		return err
+	}
+	for _, field := range p.listReadableFields(mandate, terms) {
+		if _, err := p.readSignedField(field, terms.current.Criteria); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// probeFields reads fields, and reports whether all have an empty slice or map as their values.
-func (p *Participant[F]) probeFields(fields []protocol.Field) (areEmpty bool, err error) {
+// probeFields reads fields, and reports whether none has a record, eligible or not.
+func (p *Participant[F]) probeFields(fields []protocol.Field, criteria []protocol.Criterion) (areEmpty bool, err error) {
 	areEmpty = len(fields) > 0
 	for _, field := range fields {
-		values, err := p.readField(field)
+		values, err := p.readField(field, criteria)
 		if err != nil {
 			return false, err
 		}
-		value := reflect.ValueOf(values)
-		areEmpty = areEmpty && (value.Kind() == reflect.Slice || value.Kind() == reflect.Map) && value.Len() == 0
+		areEmpty = areEmpty && isEmpty(reflect.ValueOf(values))
 	}
 	return areEmpty, nil
+}
+
+// isEmpty is true for an empty slice, and for a map of such values.
+func isEmpty(values reflect.Value) bool {
+	if values.Kind() != reflect.Map {
+		return values.Kind() == reflect.Slice && values.Len() == 0
+	}
+	for _, column := range values.Seq2() {
+		if !isEmpty(column) {
+			return false
+		}
+	}
+	return true
 }
 
 // columnRemoval is the result of checkRemovedColumns for one version of the terms.

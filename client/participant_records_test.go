@@ -160,11 +160,11 @@ func TestOnlyAReadWithRecordsDecidesThatAPatientIsIneligible(t *testing.T) {
 		base.grant.Terms.Document = base.mock.setRoundTerms(t, terms)
 		mustSucceed(base.Patient.Grant(t.Context(), base.grant))
 		ages, readErr := first.ages, first.err
-		p := client.Participant[[]int]{
+		p := client.Participant[map[string][]int]{
 			Patient: base.Patient, Device: base.Device, Study: mockStudy,
-			ReadColumns: func(protocol.Field) ([]int, error) { return ages, readErr },
+			ReadColumns: func(protocol.Field) (map[string][]int, error) { return map[string][]int{"age": ages}, readErr },
 			IsEligible:  func(*protocol.Terms) (bool, error) { return len(ages) > 0 && ages[0] > 40, nil },
-			Trainer: client.TrainerFunc[[]int](func(ctx context.Context, _ *client.TrainingTask[[]int]) (client.Update, error) {
+			Trainer: client.TrainerFunc[map[string][]int](func(ctx context.Context, _ *client.TrainingTask[map[string][]int]) (client.Update, error) {
 				return trainConstant(ctx, nil)
 			}),
 		}

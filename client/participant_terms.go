@@ -35,6 +35,9 @@ func (p *Participant[F]) adoptTerms(mandate Mandate) (terms mandateTerms, err er
 		if err := p.checkEligibility(mandate, signed); err != nil {
 			return terms, err
 		}
+		if err := checkRowSelection[F](signed.Criteria); err != nil && p.RecordFilter == nil {
+			return terms, err
+		}
 	}
 	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}, nil
 }
@@ -86,7 +89,7 @@ func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Ter
 		return false, err
 	}
 	if !isEligible {
-		if isEmpty, err := p.probeFields(p.listReadableFields(mandate, mandateTerms{current: signed})); err != nil || isEmpty {
+		if areEmpty, err := p.probeFields(p.listReadableFields(mandate, mandateTerms{current: signed}), signed.Criteria); err != nil || areEmpty {
 			return false, err
 		}
 	}

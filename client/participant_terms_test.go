@@ -18,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
 	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -41,6 +42,11 @@ func (m *mockExchange) setRoundTerms(t *testing.T, terms *protocol.Terms) []byte
 // newPrivateParticipant also returns the spent budget that the mock ledger reports.
 func newPrivateParticipant(t *testing.T, train client.TrainerFunc[string]) (*testParticipant, *atomic.Uint64) {
 	p, recorded := newTestParticipant(t, train), new(atomic.Uint64)
+	// A string names no columns, so only an empty one can stand for several.
+	p.ReadField = func(name string) (string, error) {
+		p.readFields = append(p.readFields, name)
+		return "", nil
+	}
 	p.grant.Terms.Document = p.mock.setRoundTerms(t, newPrivateTerms())
 	_, err := p.Patient.Grant(t.Context(), p.grant)
 	require.NoError(t, err)
@@ -199,6 +205,7 @@ func TestEarlierReleaseDoesNotDecideEligibilityForAQuotedCode(t *testing.T) {
 		return nil
 	})
 	isEligible := false
+	p.RecordFilter = new(consent.RecordFilter)
 	p.IsEligible = func(*protocol.Terms) (bool, error) { return isEligible, nil }
 	restarted, upgraded := p.Participant, p.Participant
 	require.ErrorIs(t, p.Run(t.Context()), client.ErrNotEligible)

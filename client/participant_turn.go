@@ -19,7 +19,6 @@ type turn[F any] struct {
 	study                uint32
 	mandate              Mandate
 	terms                mandateTerms
-	trainerSlot          chan struct{}
 	expiryTime, deadline time.Time
 }
 
@@ -107,7 +106,7 @@ func (s *participantSession[F]) startTurn(mandate Mandate, result CheckInResult)
 	if study == nil || study.mandate.Position != result.Position || mandate.Position != result.Position {
 		return t, nil, ErrNoMandate
 	}
-	t = turn[F]{Participant: s.Participant, study: result.Study, mandate: mandate, terms: study.terms, trainerSlot: study.trainerSlot}
+	t = turn[F]{Participant: s.Participant, study: result.Study, mandate: mandate, terms: study.terms}
 	if selection == nil {
 		return t, nil, result.Err
 	}
@@ -143,6 +142,9 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	ctx, cancelAtDeadline := context.WithDeadline(ctx, t.deadline)
 	defer cancelAtDeadline()
 	if terms.Privacy.IsPrivate() {
+		if err := t.Patient.getTrainerSlot(t.study).checkBlockingCall(); err != nil {
+			return err
+		}
 		if err := t.chargeBudget(ctx, terms.Privacy); err != nil {
 			return err
 		}

@@ -49,6 +49,7 @@ type Patient struct {
 	// spending is used unless spendingStore or statePath is set.
 	spending      map[string]Spending
 	spendingStore SpendingStore
+	trainerSlots  map[uint32]*trainerSlot
 }
 
 // NewPatient returns a patient who has key generation 1 and has signed nothing.

@@ -40,7 +40,7 @@ func (p *Participant[F]) newComputation(selection *Selection, definition query.D
 		return nil, fmt.Errorf("%w: %w", ErrNotPermitted, err)
 	}
 	if recorded, ok := definition.(query.RecordDefinition); ok && p.ReadRecords != nil {
-		return newRecordQuery(p.ReadRecords, selection, recorded), nil
+		return newRecordQuery(p.readSignedRecords, selection, recorded), nil
 	}
 	if scored, ok := definition.(query.ScoreDefinition); ok && p.EvaluateModel != nil && (p.ReadRecords != nil || scored.GetKind() != query.KindSubgroups) {
 		return p.newEvaluation(selection, scored), nil
@@ -48,11 +48,11 @@ func (p *Participant[F]) newComputation(selection *Selection, definition query.D
 	return nil, fmt.Errorf("%w: it is of kind %s, and the participant lacks ReadRecords or EvaluateModel", ErrUnsupportedQuery, selection.QueryKind)
 }
 
-// RecordReader returns one cell per eligible record for each of columns, all of which the round's
-// terms list. A missing value is empty, and a number has a decimal point and no thousands separators.
+// RecordReader returns one cell per record for each of columns, all of which the round's terms list.
+// The library applies the criteria. A missing value is empty, and a number has a decimal point and no thousands separators.
 type RecordReader[F any] func(ctx context.Context, task *TrainingTask[F], columns []string) (map[string][]string, error)
 
-// ModelEvaluator scores the task's model on the eligible records that training does not read.
+// ModelEvaluator scores the task's model on the records of its Data that training does not read.
 type ModelEvaluator[F any] func(ctx context.Context, task *TrainingTask[F]) (query.Scores, error)
 
 func (r RecordReader[F]) readCells(ctx context.Context, task *TrainingTask[F], columns []string) (map[string][]string, error) {
@@ -77,7 +77,7 @@ func newRecordQuery[F any](reader RecordReader[F], selection *Selection, definit
 }
 
 func (p *Participant[F]) newEvaluation(selection *Selection, definition query.ScoreDefinition) computation[F] {
-	evaluateModel, reader := p.EvaluateModel, p.ReadRecords
+	evaluateModel, reader := p.EvaluateModel, RecordReader[F](p.readSignedRecords)
 	return func(ctx context.Context, task *TrainingTask[F], _ *tensor.Model) (*protocol.Upload, error) {
 		scores, err := evaluateModel(ctx, task)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -63,6 +64,7 @@ func TestUnmetCriteriaAreNotEvaluatedAgainUntilTheNextGrant(t *testing.T) {
 	terms.Criteria = []protocol.Criterion{{Column: "age", Operator: ">=", Value: "40"}}
 	p.grant.Terms.Document = p.mock.setRoundTerms(t, terms)
 	age := "39"
+	p.RecordFilter = new(consent.RecordFilter)
 	p.IsEligible = func(terms *protocol.Terms) (bool, error) { return terms.Criteria[0].MatchesCell(age), nil }
 	for _, expected := range []error{client.ErrNotEligible, nil} {
 		_, err := p.Patient.Grant(t.Context(), p.grant)

@@ -24,13 +24,13 @@ type TrainingTask[F any] struct {
 	Model []byte
 	// Parameters are the values of all tensors of Model, in file order. The Trainer may modify them.
 	Parameters []float32
-	// Data has exactly the fields that the round asks for. The mandate permits all of them.
+	// Data has exactly the fields that the round asks for. They have only signed columns and eligible rows.
 	Data map[string]F
 	// Columns has the columns that the terms list for each field of Data. A study from cluster version 1 lists none.
 	Columns map[string][]string
-	// Terms are those of the round, for samples.Store.ReadTable. The Trainer must not modify them.
+	// Terms are those of the round. The Trainer must not modify them.
 	Terms *protocol.Terms
-	// Criteria are those of the terms. Use only the records that meet all of them.
+	// Criteria are those of the terms. All records of Data meet them.
 	Criteria []protocol.Criterion
 	// Declarations are the types of the columns. Terms of format 1 have none.
 	Declarations []cells.Column
@@ -107,20 +107,19 @@ func (s *Selection) newZeroUpload() *protocol.Upload {
 
 // runInBackground returns when ctx ends, even if run ignores that or panics.
 func (t *turn[F]) runInBackground(ctx context.Context, run func(context.Context) (*protocol.Upload, error)) (*protocol.Upload, error) {
-	select {
-	case t.trainerSlot <- struct{}{}:
-	case <-ctx.Done():
-		return nil, errors.New("trainer is still running for an earlier round")
+	slot := t.Patient.getTrainerSlot(t.study)
+	if err := slot.acquireSlot(ctx); err != nil {
+		return nil, err
 	}
 	var upload *protocol.Upload
-	finished, slot := make(chan error, 1), t.trainerSlot
+	finished := make(chan error, 1)
 	go func() {
 		var err error
 		defer func() {
 			if value := recover(); value != nil {
 				err = fmt.Errorf("trainer panicked: %v", value)
 			}
-			<-slot
+			slot.releaseSlot()
 			finished <- err
 		}()
 		upload, err = run(ctx)
@@ -166,7 +165,7 @@ func (t *turn[F]) buildTask(
 			return nil, nil, err
 		}
 		field, _ := terms.FindField(name)
-		if task.Data[name], err = t.readField(field); err != nil {
+		if task.Data[name], err = t.readSignedField(field, terms.Criteria); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -103,7 +102,7 @@ func readEligibleRecords(source RecordSource, study uint32, columns []string, cr
 	if err != nil {
 		return nil, err
 	}
-	eligible, matcher := &Records{study: study, columns: all.columns}, csvfile.NewMatcher(criteria, cells.DecimalPoint)
+	eligible, matcher := &Records{study: study, columns: all.columns}, protocol.NewMatcher(criteria, cells.DecimalPoint)
 	for _, record := range all.listRecords() {
 		readCell := func(i int) (string, error) { return record[slices.Index(all.columns, criteria[i].Column)], nil }
 		if isEligible, err := matcher.MatchesRecord(readCell); err != nil {

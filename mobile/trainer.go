@@ -92,7 +92,7 @@ func (c *computations) serveRounds(participant *client.Participant[struct{}], pa
 	train.Device{ReadTable: c.readTable, Seed: rand.Uint64(), HoldoutSalt: patient[:]}.ServeRounds(&c.builtIn)
 	participant.ReadColumns, participant.Trainer = c.builtIn.ReadColumns, client.TrainerFunc[struct{}](c.trainModel)
 	participant.IsStudyEligible, participant.EvaluateModel, participant.ReadRecords = c.hasEligibleRecord, c.evaluateModel, c.readCells
-	participant.CheckStudy, participant.CheckRound = c.checkStudy, c.checkRound
+	participant.CheckStudy, participant.CheckRound, participant.RecordFilter = c.checkStudy, c.checkRound, c.builtIn.RecordFilter
 }
 
 func (c *computations) hasStudyCode(study uint32, terms *protocol.Terms) bool {

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -114,7 +113,7 @@ func generateTable(seed uint64) table {
 	if g.IntN(2) == 0 {
 		result.Query.Columns[0] = query.Column{Name: names[0], Categories: g.drawSet(8)}
 	}
-	matcher := csvfile.NewMatcher(terms.Criteria, result.DecimalSeparator)
+	matcher := protocol.NewMatcher(terms.Criteria, result.DecimalSeparator)
 	for range rowCount {
 		row := []string{g.drawCell(likely), g.drawCell(likely), g.drawCell(likely)}
 		var eligible *bool

@@ -33,4 +33,4 @@ if action == "revoke":
     patient.revoke_mandates()
 else:
     client = SimpleNamespace(fit=add_kill_points(lambda parameters, _: (parameters, 1, {})))
-    fedfence.Participant.wrap_client(patient, int(study_id), client, fields=["x"]).run_session(timeout_seconds=120)
+    fedfence.Participant(patient, int(study_id), lambda _: client, lambda _: None).run_session(timeout_seconds=120)

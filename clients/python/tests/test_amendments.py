@@ -31,25 +31,22 @@ def test_removed_column_is_not_read_under_a_new_grant(cluster, patient, identity
         with pytest.raises(NotPermittedError, match="needs read_columns"):
             run_round(participant)
     assert run_round(Participant(patient, study, lambda _: CLIENT, read_columns=lambda *_: None)).weight == 1
-    for fields in ["x"], {"x": ["hiv", "pulse"]}:
-        with pytest.raises(NotPermittedError, match=r"removed columns|but the terms list"):
-            run_round(Participant.wrap_client(patient, study, CLIENT, fields=fields))
-    assert run_round(Participant.wrap_client(patient, study, CLIENT, fields={"x": ["pulse"]})).weight == 1
 
 
 def test_participant_serves_only_the_criteria_for_which_it_was_built(cluster, patient):
-    def wrap_client(study):
-        return Participant.wrap_client(patient, study, CLIENT, fields=["x"], is_eligible=lambda _: True)
+    def serve_study(study):
+        table = {"x": [1], "y": [2], "age": [20]}
+        return Participant(patient, study, lambda _: CLIENT, lambda _: table, is_eligible=lambda _: True)
 
     study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["age >= 12"]})
     patient.grant_consent(study)
-    run_round(running := wrap_client(study.name))
+    run_round(running := serve_study(study.name))
     patient.grant_consent(amended := amend_terms(cluster, study, eligibility=["age >= 18"]))
     with pytest.raises(NotEligibleError, match="other eligibility criteria"):
         run_round(running)
     with pytest.raises(NotPermittedError, match="other eligibility criteria"):
-        run_round(wrap_client(study))
-    assert run_round(wrap_client(amended)).weight == 1
+        run_round(serve_study(study))
+    assert run_round(serve_study(amended)).weight == 1
 
 
 @pytest.mark.parametrize("revokes", [False, True])

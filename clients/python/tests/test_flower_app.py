@@ -9,10 +9,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from conftest import TERMS, wait_until
-from test_participant import run_round
+from test_participant import run_round, serve_client
 
 import fedfence
-from fedfence import FlowerApp, Participant, load_model
+from fedfence import FlowerApp, load_model
 
 
 class Array:
@@ -98,7 +98,7 @@ def test_client_app_trains_and_evaluates(cluster, patient, flower):
         return flower.Message(flower.RecordDict({"metrics": metrics}), reply_to=message)
 
     patient.grant_consent(study)
-    participant = Participant.wrap_client(patient, study, app, fields=["x"])
+    participant = serve_client(patient, study, app)
     wait_until(lambda: run_round(participant).parent_version)
     model = load_model(cluster.download_version(study, 1)["file"])
     assert [*model["weight"], *model["bias"]] == pytest.approx([0.125, -0.125], abs=1e-4)

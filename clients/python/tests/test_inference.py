@@ -41,7 +41,7 @@ def test_researcher_gets_coefficients_and_subgroups_from_a_python_device(cluster
     patient.grant_consent(study)
     records = {"x": [1, 2, 3, 4], "y": [1, 3, 2, 6]}
     client = SimpleNamespace(evaluate=lambda *_: (0.25, 4, {}))
-    participant = fedfence.Participant.wrap_client(patient, study, client, fields=["x"], read_records=lambda _: records)
+    participant = fedfence.Participant(patient, study, lambda _: client, lambda _: None, read_records=lambda _: records)
     connection = {"cluster": cluster.cluster_file.parent, "executable": cluster.binary}
 
     def try_query(name, **options):

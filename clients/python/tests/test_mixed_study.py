@@ -36,7 +36,7 @@ def test_python_and_go_devices_train_one_study_and_a_revoked_update_is_excluded(
     (tmp_path / "data.json").write_text(json.dumps(python_data))
 
     revoker = cluster.enroll_patient(tmp_path / "revoker.json", "p256")
-    participant = build_participant(revoker, study, lambda line, _: ([line[0] + 2], 100, {}), fields=["dose"])
+    participant = build_participant(revoker, study, lambda line, _: ([line[0] + 2], 100, {}))
 
     def revoke_after_upload():
         """Return a published round in which both devices took part, and the revocation preceded the deadline."""

@@ -1,4 +1,5 @@
 import dataclasses
+import inspect
 import json
 import socket
 import threading
@@ -47,12 +48,16 @@ def run_round(participant, *, repeats_late_round=True):
 
 
 def read_before_check_in(name):
-    """A private turn reads on another thread."""
-    assert threading.current_thread() is threading.main_thread(), f"a turn read {name}"
+    assert "compute_contribution" not in [frame.function for frame in inspect.stack(0)], f"a turn read {name}"
 
 
-def build_participant(patient, study, fit=lambda parameters, config: (parameters, 1, {}), fields=("x",)):
-    return Participant.wrap_client(patient, study, SimpleNamespace(fit=fit), fields=fields)
+def serve_client(patient, study, client, **options):
+    """Return a participant whose client needs no data."""
+    return Participant(patient, study, lambda _: client, lambda _: None, **options)
+
+
+def build_participant(patient, study, fit=lambda parameters, config: (parameters, 1, {})):
+    return serve_client(patient, study, SimpleNamespace(fit=fit))
 
 
 def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster, identity_file, request_log):
@@ -111,13 +116,14 @@ def test_no_data_is_read_for_an_assignment_outside_the_mandate(study, patient, m
         run_round(Participant(patient, study, pytest.fail, pytest.fail))
 
 
-def test_client_that_reads_another_field_is_not_called(study, patient):
-    participant = build_participant(patient, study, pytest.fail, fields=["x", "genome"])
+def test_client_that_holds_its_data_is_refused(study, patient):
+    with pytest.raises(fedfence.TrainingCodeError, match="build_client"):
+        Participant.wrap_client(patient, study, SimpleNamespace(fit=pytest.fail), fields=["x"])
+
+
+def test_participant_without_a_mandate_reads_nothing(study, patient):
     with pytest.raises(NoMandateError):
-        participant.run_round()
-    patient.grant_consent(study)
-    with pytest.raises(NotPermittedError, match="genome"):
-        run_round(participant)
+        Participant(patient, study, pytest.fail, pytest.fail).run_round()
 
 
 def test_invalid_update_is_not_uploaded(study, patient, request_log):
@@ -206,7 +212,7 @@ def test_model_decides_which_tensors_are_counters_and_statistics(cluster, patien
     trained = [ArrayWrapper([0.5]), np.array([3, 4]), [2500.0], ArrayWrapper(500)]
     patient.grant_consent(study)
     client = SimpleNamespace(fit=lambda *_: (trained, 1, {}))
-    participant = Participant.wrap_client(patient, study, client, fields=["x"], tensor_names=list(initial))
+    participant = serve_client(patient, study, client, tensor_names=list(initial))
     published = publish_update(cluster, study, patient, participant)
     for name, expected in zip(initial, trained, strict=True):
         np.testing.assert_allclose(published[name], expected, atol=1e-3)

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from conftest import TERMS, wait_until
-from test_participant import run_round
+from test_participant import read_before_check_in, run_round, serve_client
 
 import fedfence
 from fedfence import (
@@ -46,9 +46,7 @@ def test_statistics_standardize_the_evaluation_of_a_flower_client(cluster, patie
     def evaluate(parameters, config):
         return parameters[0][0], 7, {"mean": config["mean.x"], "unrequested": "text"}
 
-    participant = Participant.wrap_client(
-        patient, study, SimpleNamespace(evaluate=evaluate), fields=["x"], read_records=lambda _: RECORDS
-    )
+    participant = serve_client(patient, study, SimpleNamespace(evaluate=evaluate), read_records=lambda _: RECORDS)
     statistics = run_query(cluster, study, participant, *STATISTICS_COMMAND, "--standardize")
     x, y = statistics["columns"]
     assert [item["value"] for item in [*x["bins"], x["missing_count"], *y["bins"]]] == [2, 1, 1, 1, 1, 1]
@@ -74,7 +72,7 @@ def test_deviation_is_exact_in_a_wide_range(cluster, patient):
     assert list(standardization.values()) == pytest.approx([25, math.sqrt(10), -999_999_995, math.sqrt(10)], rel=1e-12)
 
     client = SimpleNamespace(evaluate=lambda _, config: (config["scale.y"], 1, {}))
-    evaluation = run_query(cluster, study, Participant.wrap_client(patient, study, client, fields=["x"]), "evaluate")
+    evaluation = run_query(cluster, study, serve_client(patient, study, client), "evaluate")
     assert evaluation["metrics"][0]["value"] == pytest.approx(math.sqrt(10), rel=1e-12)
 
 
@@ -89,7 +87,7 @@ def test_probabilities_give_the_figures_of_a_classifier(cluster, patient, classe
     study = cluster.create_study({"weights": [3.0]}, paused=True)
     patient.grant_consent(study)
     client = SimpleNamespace(evaluate=lambda *_: (1, 4, {"labels": [0, 0, 1, 1], "probabilities": probabilities}))
-    participant = Participant.wrap_client(patient, study, client, fields=["x"])
+    participant = serve_client(patient, study, client)
     metrics = run_query(cluster, study, participant, "evaluate", f"--classes={classes}")["metrics"]
     assert {metric["name"]: metric["value"] for metric in metrics} == pytest.approx(expected | {"loss": 1})
 
@@ -105,7 +103,7 @@ def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
 
     monkeypatch.setattr(fedfence.device_messages.MandateSigner, "encode_upload", record_payload)
     client = SimpleNamespace(fit=lambda *_: ([[5.0]], 1, {}), evaluate=lambda *_: (100, 7, {}))
-    participant = Participant.wrap_client(patient, study, client, fields=["x"], read_records=lambda _: RECORDS)
+    participant = serve_client(patient, study, client, read_records=lambda _: RECORDS)
     run_query(cluster, study, participant, *STATISTICS_COMMAND)
     assert payloads[-1] * 4 * math.sqrt(5) == pytest.approx([4, 1, -0.6, 0.28, 2, 1, 1, 1, 1, 1], abs=1e-3)
     run_query(cluster, study, participant, "evaluate")
@@ -149,13 +147,21 @@ def test_criteria_are_evaluated_once_per_grant(cluster, patient):
             Participant(patient, study, pytest.fail, lambda _: [1], is_eligible=is_eligible).run_rounds()
 
 
+class FitOnlyClient:
+    def __init__(self, _):
+        pytest.fail("the client was built")
+
+    def fit(self, parameters, _):
+        return parameters, 1, {}
+
+
 def test_client_without_evaluate_skips_a_private_round_only_before_data_is_read(cluster, patient):
     study = cluster.create_study({"weights": [0.0]}, terms=PRIVATE_TERMS, max_weight=1, paused=True)
     patient.grant_consent(study)
     participant = Participant(patient, study, lambda _: SimpleNamespace(), lambda _: None)
     assert run_query(cluster, study, participant, "evaluate")["contributor_count"] == 1
     with pytest.raises(UnsupportedQueryError):
-        run_query(cluster, study, Participant.wrap_client(patient, study, SimpleNamespace(), fields=["x"]), "evaluate")
+        run_query(cluster, study, Participant(patient, study, FitOnlyClient, read_before_check_in), "evaluate")
 
 
 def test_clamped_metric_stays_in_its_range_without_privacy():

@@ -40,7 +40,8 @@ def test_only_a_read_with_records_decides_that_a_patient_is_ineligible(cluster, 
     patient.grant_consent(study)
 
     def build_participant(ages, result):
-        return Participant(patient, study, lambda _: StepClient(), lambda _: ages, is_eligible=lambda _: result)
+        table = dict.fromkeys(["x", "y", "age"], ages)
+        return Participant(patient, study, lambda _: StepClient(), lambda _: table, is_eligible=lambda _: result)
 
     with pytest.raises(NotEligibleError):
         run_round(build_participant(ages, result))

@@ -157,6 +157,7 @@ def test_training_time_does_not_affect_attendance_in_a_private_study(
     request_log.clear()
     wall_time = time.time()
     monkeypatch.setattr(time, "time", lambda: wall_time + 86_400)
+    participant = build_participant(patient, study, blocking_fit)
     wait_until(lambda: participant.run_session(timeout_seconds=3) and request_log)
     assert request_log[0].study_count == 1
     assert participant._served.schedule.studies[study.id].work_seconds == 0

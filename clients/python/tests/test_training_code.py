@@ -1,16 +1,21 @@
 import ctypes
 import json
+import sqlite3
+import threading
 import time
+from contextlib import closing, suppress
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from conftest import TERMS, wait_until
-from test_participant import build_participant, run_round
+from conftest import TERMS, TIMEOUT_SECONDS, wait_until
+from test_participant import build_participant, run_round, serve_client
 
 import fedfence
 from fedfence import InvalidDataError, NoMandateError, Participant, load_model
 from fedfence.session import Selection
+from fedfence.watchdog import Watchdog
 
 
 @pytest.fixture(scope="module")
@@ -67,12 +72,9 @@ def test_adjacent_empty_tensors_keep_their_order(cluster, patient):
     assert list(load_model(cluster.download_version(study, 1)["file"])) == list(initial)
 
 
-@pytest.mark.parametrize("is_wrapped", [False, True])
-def test_result_of_to_client_trains(private_study, patient, is_wrapped):
+def test_result_of_to_client_trains(private_study, patient):
     patient.grant_consent(private_study)
     participant = Participant(patient, private_study, lambda _: StepClient().to_client(), str)
-    if is_wrapped:
-        participant = Participant.wrap_client(patient, private_study, StepClient().to_client(), fields=["x"])
     outcome = run_round(participant)
     assert outcome.training_error is None
     assert outcome.norm_ratio > 0
@@ -97,11 +99,11 @@ def test_defect_of_the_code_spends_no_budget(private_study, patient, identity_fi
 def test_defect_of_the_code_ends_run_rounds(private_study, patient):
     patient.grant_consent(private_study)
     with pytest.raises(InvalidDataError, match="has other parameters"):
-        Participant.wrap_client(patient, private_study, Client(), fields=["x"])
+        serve_client(patient, private_study, Client()).run_rounds()
     with pytest.raises(fedfence.TrainingCodeError, match="build_client has other parameters"):
         Participant(patient, private_study, lambda: StepClient(), str)
     with pytest.raises(fedfence.TrainingCodeError, match="tensor_names"):
-        Participant.wrap_client(patient, private_study, StepClient(), fields=["x"], tensor_names=["w"]).run_rounds()
+        serve_client(patient, private_study, StepClient(), tensor_names=["w"]).run_rounds()
 
 
 def test_failure_that_records_can_cause_gives_zeros(private_study, patient):
@@ -164,3 +166,52 @@ def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, 
         outcome = run_round(participant, repeats_late_round=False)
         assert (type(outcome.training_error), outcome.norm_ratio) == (TimeoutError, 0)
     assert cluster.wait_for_round_end(study, round_numbers[-1])["state"] == ("aborted" if is_revoked else "published")
+
+
+def test_hung_fit_costs_one_further_contribution(cluster, patient, monkeypatch):
+    study, has_ended, call_rounds = create_private_study(cluster, "2s"), threading.Event(), []
+    patient.grant_consent(study)
+
+    def fit(parameters, config):
+        call_rounds.append(config["server_round"])
+        has_ended.wait()
+        return parameters, 1, {}
+
+    participant, spending_file = build_participant(patient, study, fit), patient.spending_file
+    # Each private turn that may upload has one.
+    monkeypatch.setattr("fedfence.contributor.Watchdog", watchdog := Mock(wraps=Watchdog))
+    monkeypatch.setattr(spending_file, "charge_budget", charge_budget := Mock(wraps=spending_file.charge_budget))
+    try:
+        with pytest.raises(fedfence.NotReadyError, match="has not returned"):
+            wait_until(lambda: run_late_round(participant) and watchdog.call_count > 2)
+        assert (len(call_rounds), watchdog.call_count) == (1, 2)
+        charge_budget.reset_mock()
+        participant.run_session()
+        charge_budget.assert_not_called()
+        assert "DATA_UNAVAILABLE" not in str(patient.schedule_file.read_entries())
+    finally:
+        has_ended.set()
+    wait_until(lambda: participant._contributor._blocking_call.done())
+    assert run_round(participant).training_error is None
+
+
+def run_late_round(participant):
+    with suppress(fedfence.UnavailableError, fedfence.RefusalError):
+        participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
+    return True
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_trial_without_privacy_uses_the_threads_of_a_private_study(study, private_study, patient, is_private):
+    patient.grant_consent(study := private_study if is_private else study)
+    with closing(sqlite3.connect(":memory:")) as database:
+
+        def read_field(_=None):
+            return database.execute("SELECT 1").fetchall()
+
+        assert run_round(Participant(patient, study, lambda _: StepClient(), read_field)).training_error is None
+        try:
+            error = run_round(build_participant(patient, study, lambda *_: read_field())).training_error
+        except sqlite3.Error as raised:
+            error = raised
+    assert isinstance(error, sqlite3.ProgrammingError)

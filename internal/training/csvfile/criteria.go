@@ -10,38 +10,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Matcher evaluates eligibility criteria on one record at a time.
-type Matcher struct {
-	criteria []protocol.Criterion
-	readers  []*cells.Reader
-}
-
-// NewMatcher takes the decimalSeparator of cells.Column.NewReader.
-func NewMatcher(criteria []protocol.Criterion, decimalSeparator string) Matcher {
-	matcher := Matcher{criteria: criteria}
-	for _, criterion := range criteria {
-		matcher.readers = append(matcher.readers, criterion.GetDeclaration().NewReader(decimalSeparator))
-	}
-	return matcher
-}
-
-// MatchesRecord returns no error for a record that one criterion excludes, whatever its other cells are.
-func (m Matcher) MatchesRecord(readCell func(criterionIndex int) (string, error)) (isMatch bool, recordErr error) {
-	for i, criterion := range m.criteria {
-		var result cells.Result
-		cell, err := readCell(i)
-		if err == nil {
-			result, err = m.readers[i].CompareCell(cell, criterion.Operator, criterion.GetComparedValue())
-		}
-		if err != nil {
-			recordErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
-		} else if result != cells.True {
-			return false, nil
-		}
-	}
-	return recordErr == nil, recordErr
-}
-
 // CellCheck reports whether some, and whether all, of the cells that a model reads could be names instead of values.
 type CellCheck func(Row) (hasInvalidCell, hasOnlyText bool)
 
@@ -58,7 +26,7 @@ type Exclusions struct {
 
 // filter holds criteria, and their columns in one table.
 type filter struct {
-	Matcher
+	protocol.Matcher
 
 	table       *Table
 	indexes     []int
@@ -68,9 +36,9 @@ type filter struct {
 }
 
 // SelectRows returns the table of the rows that meet all criteria. It may have none. checkCells may be nil.
-func (t *Table) SelectRows(matcher Matcher, checkCells CellCheck) (*Table, error) {
+func (t *Table) SelectRows(matcher protocol.Matcher, checkCells CellCheck) (*Table, error) {
 	f := &filter{Matcher: matcher, table: t, headerNames: newNameSet(t.header), checkCells: checkCells}
-	for _, criterion := range matcher.criteria {
+	for _, criterion := range matcher.Criteria {
 		found, err := t.FindColumns([]string{criterion.Column})
 		if err != nil {
 			return nil, fmt.Errorf("eligibility criterion %q: %w", criterion, err)
@@ -104,7 +72,7 @@ func (f *filter) countExclusion(row Row) {
 	f.exclusions.RowCount++
 	for i, index := range f.indexes {
 		cell, _ := row.ReadCell(index) // An unreadable cell counts as missing.
-		if result, _ := f.readers[i].CompareCell(cell, f.criteria[i].Operator, f.criteria[i].GetComparedValue()); result != cells.True && result != cells.False {
+		if result, _ := f.Readers[i].CompareCell(cell, f.Criteria[i].Operator, f.Criteria[i].GetComparedValue()); result != cells.True && result != cells.False {
 			f.exclusions.InvalidRowCount++
 			f.exclusions.FirstInvalidLine = cmp.Or(f.exclusions.FirstInvalidLine, row.Line)
 			return
@@ -122,8 +90,8 @@ func (f *filter) isOtherHeader(row Row) bool {
 		hasInvalidCell, hasOnlyText = f.checkCells(f.table.padRow(row))
 	}
 	for i, index := range f.indexes {
-		value, err := f.readers[i].ReadCell(f.table.padRow(row).cells[index])
-		hasInvalidCell = hasInvalidCell || f.criteria[i].IsOrdering() && (err != nil || value.State == cells.Undeclared)
+		value, err := f.Readers[i].ReadCell(f.table.padRow(row).cells[index])
+		hasInvalidCell = hasInvalidCell || f.Criteria[i].IsOrdering() && (err != nil || value.State == cells.Undeclared)
 	}
 	// A data row may have a column's name as a value, such as "stroke", but then in a valid cell or an unread one.
 	return hasInvalidCell && (hasCriterionName || names.countMatches(row.cells) > 1) || hasOnlyText && !slices.ContainsFunc(row.cells, cells.IsNumber)
@@ -156,7 +124,7 @@ func HasEligibleRow(path string, terms *protocol.Terms) (hasRow bool, err error)
 	}
 	table.RequireExactNames(terms.Columns)
 	_, columnErr := table.FindColumns((&protocol.Terms{Fields: terms.Fields}).ListColumnNames())
-	selected, err := table.SelectRows(NewMatcher(terms.Criteria, ""), nil)
+	selected, err := table.SelectRows(protocol.NewMatcher(terms.Criteria, ""), nil)
 	if err := cmp.Or(columnErr, err); err != nil {
 		return false, err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/samples"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/internal/training/healthfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -184,7 +183,7 @@ func (h *HealthData) hasEligibleRow(terms *protocol.Terms, acceptsPrevious bool)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", client.ErrNotReady, err)
 	}
-	matcher := csvfile.NewMatcher(terms.Criteria, cells.DecimalPoint)
+	matcher := protocol.NewMatcher(terms.Criteria, cells.DecimalPoint)
 	for _, row := range table.Rows {
 		isEligible, err := matcher.MatchesRecord(func(i int) (string, error) { return row[slices.Index(table.Columns, terms.Criteria[i].Column)], nil })
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/model/graph"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -33,6 +34,7 @@ type Device struct {
 // ServeRounds makes d answer the participant's rounds of every kind.
 func (d Device) ServeRounds(participant *client.Participant[struct{}]) {
 	participant.ReadColumns = func(protocol.Field) (struct{}, error) { return struct{}{}, nil }
+	participant.RecordFilter = new(consent.RecordFilter)
 	participant.Trainer = client.TrainerFunc[struct{}](d.trainModel)
 	participant.EvaluateModel, participant.ReadRecords = d.evaluateModel, d.readRecords
 }

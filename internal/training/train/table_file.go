@@ -86,7 +86,7 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion, d
 	source.ExactNames = s.ExactColumns
 	source.RequireExactNames(s.declarations)
 	readers, readerErr := s.newColumnReaders(source, decimalSeparator)
-	eligible, err := source.SelectRows(csvfile.NewMatcher(s.declareCriteria(criteria), decimalSeparator), func(row csvfile.Row) (bool, bool) { return checkCells(row, readers) })
+	eligible, err := source.SelectRows(protocol.NewMatcher(s.declareCriteria(criteria), decimalSeparator), func(row csvfile.Row) (bool, bool) { return checkCells(row, readers) })
 	if err := cmp.Or(err, readerErr); err != nil {
 		return nil, err
 	}

@@ -1,16 +1,15 @@
 """The turns of one study. It enforces the patient's own signed mandate, whatever a server asks for."""
 
 import math
-import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from fedfence.code_errors import unwrap_client
+from fedfence.code_errors import has_method, unwrap_client
 from fedfence.compact import allows_compact_payload, compact_payload
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device_messages import Assignment, MandateSigner
@@ -25,15 +24,20 @@ from fedfence.errors import (
     NotEligibleError,
     NotPermittedError,
     NotReadyError,
+    RefusalError,
     RejectionError,
+    TrainerBlockedError,
     TrainingCodeError,
     UnavailableError,
     UnsupportedQueryError,
 )
+from fedfence.flower_app import FlowerApp
+from fedfence.inference import Records
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.query import RecordQuery, parse_query
 from fedfence.session import Selection
+from fedfence.signed_data import add_criteria_columns, select_signed_data
 from fedfence.spending import find_listed_mandate, get_earlier_grant_limit, list_device_mandates
 from fedfence.terms import Terms
 from fedfence.training import ClientCall, FitClient, Scalar, Update, answer_query
@@ -68,7 +72,7 @@ def _report_unreadable_records(terms: Terms | None) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        if terms and terms.privacy:
+        if terms and terms.privacy and not isinstance(error, TrainingCodeError):
             raise _ReadError(f"device cannot read its records: {error!r}") from error
         raise
 
@@ -108,18 +112,17 @@ class Contributor:
     tensor_names: Sequence[str] | None
     is_eligible: Callable[[Terms], bool | None] | None
     read_records: RecordReader | None
-    required_fields: frozenset[str] = frozenset()
-    skips_evaluation: bool = False
-    # The app has selected its records by these criteria, because no function that supplies data receives any.
+    # The app may have selected its records by these criteria, because no function that supplies data receives any.
     criteria: frozenset[tuple[str, str, str]] | None = None
-    # The columns that a wrapped client reads, by field, if the app has declared them.
-    declared_columns: Mapping[str, Collection[str]] | None = None
     # Set from a successful check_readiness until the end of the session, or a NotReadyError.
     is_ready: bool = False
     # The result of _check_removed_columns for one version of the terms.
     _checked_terms_version: int = 0
     _has_removed_columns: bool = False
-    _trainer_lock: threading.Lock = field(default_factory=threading.Lock)
+    # In a private study: the latest call of the training code, and one that has also outlasted a later turn.
+    _latest_call: Future[Update | Exception] | None = None
+    _blocking_call: Future[Update | Exception] | None = None
+    _blocked_round: int | None = None
     # The terms of the mandate at the adopted position, or of its latest assignment.
     _adopted_position: int = 0
     _terms: Terms | None = None
@@ -171,29 +174,56 @@ class Contributor:
         """Return None if the device has no record yet."""
         result = self.is_eligible(terms) if self.is_eligible else None
         if not result and terms.criteria and self._may_read_outside_round(mandate):
-            return None if all(map(_is_empty, self._read_fields(terms.columns).values())) else result
+            return None if all(_is_empty(self._read_field(name, terms)) for name in sorted(terms.columns)) else result
         return result
 
     def check_readiness(self, mandate: Mandate) -> None:
         """Read the records of a private study before a session's first check-in, and after a NotReadyError."""
+        self._check_blocking_call()
         if not self.is_ready and self._terms and self._terms.privacy and self._may_read_outside_round(mandate):
-            with _report_unreadable_records(self._terms):
-                self._read_fields(self._terms.columns)
+            self._read_signed_fields(self._terms.columns)
         self.is_ready = True
+
+    def _check_blocking_call(self) -> None:
+        """Each further turn would spend budget on zeros. One is served, so that slow training causes no absence."""
+        if self._blocking_call and not self._blocking_call.done():
+            self.is_ready = False
+            raise TrainerBlockedError("training code of an earlier round has not returned: restart the program")
 
     def _may_read_outside_round(self, mandate: Mandate) -> bool:
         """`read_field` receives no columns, so after an earlier grant it waits for _check_removed_columns."""
         is_unchecked = not self._checked_terms_version and get_earlier_grant_limit(self.patient.client, mandate)
         return bool(self.read_columns) or not (is_unchecked or self._has_removed_columns)
 
-    def _read_fields(
-        self, columns_by_field: Mapping[str, tuple[str, ...]], check_cancellation: Callable[[], None] = lambda: None
+    def _read_field(self, name: str, terms: Terms | None) -> Any:
+        columns = terms.columns.get(name, ()) if terms else ()
+        return (
+            self.read_columns(name, add_criteria_columns(columns, terms))
+            if self.read_columns
+            else self.read_field(name)
+        )
+
+    def _read_signed_fields(
+        self, names: Iterable[str], check_cancellation: Callable[[], None] = lambda: None
     ) -> dict[str, Any]:
-        data = {}
-        for name, columns in sorted(columns_by_field.items()):
+        """Return the only data that training code gets. Terms of cluster version 1 list no columns, and permit all."""
+        data, terms = {}, self._terms
+        for name in sorted(names):
             check_cancellation()
-            data[name] = self.read_columns(name, columns) if self.read_columns else self.read_field(name)
+            with _report_unreadable_records(terms):
+                data[name] = self._read_field(name, terms)
+                if terms and (columns := terms.columns.get(name)):
+                    data[name] = select_signed_data(
+                        data[name], columns, terms, columns if self.read_columns else [name]
+                    )
         return data
+
+    def _read_signed_records(self, names: list[str]) -> Records:
+        if not names or not self.read_records:
+            return {}
+        with _report_unreadable_records(terms := self._terms):
+            records = self.read_records(list(add_criteria_columns(names, terms)))
+            return select_signed_data(records, names, terms, names) if terms and terms.criteria else records
 
     def compute_terms_hash(self) -> bytes:
         return self._terms.compute_hash() if self._terms else b""
@@ -230,13 +260,25 @@ class Contributor:
         if self._terms:
             self._terms.check_model_graph(assignment.model)
         self._check_removed_columns(selection, check_cancellation)
-        compute_update = self._choose_computation(selection, check_cancellation)
+        read_inputs = self._choose_computation(selection, check_cancellation)
         privacy = self._terms.privacy if self._terms else None
         check_cancellation()
         if not privacy:
-            update = compute_update()
+            # The thread is that of a private study, so that a trial without privacy reveals code that cannot run on it.
+            update = start_thread(read_inputs()).result()
             return Contribution(self._sign_update(mandate, assignment, update), update)
+        self._check_blocking_call()
+        if assignment.round == self._blocked_round:
+            # A device loses its appointment while it is not ready.
+            raise RefusalError("not_due", "the device has answered this round with zeros")
         self.patient.spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
+        try:
+            compute_update = read_inputs()
+            if time.monotonic() >= selection.compute_training_deadline():
+                raise UnavailableError("records were read after the round's training deadline")
+        except Exception:
+            self.patient.spending_file.refund_charge(mandate, privacy)
+            raise
         zeros = Update(bytes(2 * assignment.count_clipped_values()))
         watchdog = Watchdog(
             self.patient, mandate, selection, self._sign_update(mandate, assignment, zeros), expiry_time
@@ -246,7 +288,7 @@ class Contributor:
             check_cancellation()
             if isinstance(result, Update):
                 return Contribution(self._sign_update(mandate, assignment, result), result, None, watchdog)
-            if not isinstance(result, TrainingCodeError | _ReadError):
+            if not isinstance(result, TrainingCodeError):
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
                 return Contribution(watchdog.upload, zeros, result, watchdog)
         except BaseException:
@@ -277,19 +319,13 @@ class Contributor:
         ):
             raise NotPermittedError("round has terms that the patient's mandate does not permit")
         self._terms = terms
-        if excess := sorted(self.required_fields - assignment.scope.fields):
-            raise NotPermittedError(f"client reads the fields {excess}, which the round does not ask for")
         if _get_criteria(mandate) != self.criteria:
             raise NotPermittedError(_OTHER_CRITERIA_MESSAGE)
 
     def _check_removed_columns(self, selection: Selection, check_cancellation: Callable[[], None]) -> None:
-        """An app that neither receives nor declares its columns may read any that the study has ever listed."""
+        """An app that does not receive its columns may read any that the study has ever listed."""
         terms, version = self._terms, selection.assignment.terms_version
         if self.read_columns or not terms:
-            return
-        if self.declared_columns is not None:
-            if _lacks_columns(terms, self.declared_columns):
-                raise NotPermittedError(f"client reads {self.declared_columns}, but the terms list {terms.columns}")
             return
         if version != self._checked_terms_version:
             limits = build_read_limits(selection.compute_training_deadline(), check_cancellation)
@@ -297,10 +333,7 @@ class Contributor:
             self._has_removed_columns = any(_lacks_columns(terms, earlier.columns) for earlier in earlier_terms)
             self._checked_terms_version = version
         if self._has_removed_columns:
-            raise NotPermittedError(
-                "an amendment has removed columns, so the participant needs read_columns, "
-                "or wrap_client a mapping from each field to its columns"
-            )
+            raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
 
     def _fetch_earlier_terms(self, end_version: int, **limits: Any) -> Iterator[Terms]:
         request = {"studyId": self.study_id, "firstVersion": 1}
@@ -314,60 +347,71 @@ class Contributor:
                     yield terms
             request["firstVersion"] = get_integer(versions[-1], "version") + 1
 
-    def _choose_computation(self, selection: Selection, check_cancellation: Callable[[], None]) -> Callable[[], Update]:
-        """Decide without patient data, so that a device that declines reveals nothing and spends no budget."""
-        assignment, read_records = selection.assignment, self.read_records
+    def _choose_computation(
+        self, selection: Selection, check_cancellation: Callable[[], None]
+    ) -> Callable[[], Callable[[], Update]]:
+        """Return a function that reads the round's data without its model, and returns the computation of the update.
+
+        It decides without patient data, so that a device that declines reveals nothing and spends no budget.
+        """
+        assignment, terms = selection.assignment, self._terms
+
+        def read_fields() -> Callable[[], ClientCall]:
+            data = self._read_signed_fields(assignment.scope.fields, check_cancellation)
+            return partial(self._prepare_call, selection, data, check_cancellation)
+
+        def read_training_inputs() -> Callable[[], Update]:
+            prepare_call = read_fields()
+            return lambda: prepare_call().train_update()
+
         if not assignment.query_kind:
-            return lambda: self._prepare_call(selection, check_cancellation).train_update()
+            return read_training_inputs
         query = parse_query(assignment.query_kind, assignment.query_definition, assignment.parameter_count)
-        names, terms = query.list_column_names(), self._terms
-        if self.skips_evaluation and not isinstance(query, RecordQuery):
-            raise UnsupportedQueryError("round evaluates the model, and the wrapped client has no method evaluate")
-        if names and read_records is None:
+        names, needs_client = query.list_column_names(), not isinstance(query, RecordQuery)
+        if needs_client and _lacks_evaluation(self.build_client):
+            raise UnsupportedQueryError("round evaluates the model, and the client's class has no method evaluate")
+        if names and self.read_records is None:
             raise UnsupportedQueryError("round's query reads columns, and the participant has no read_records")
         if unsigned := set(names).difference(*terms.columns.values() if terms else ()):
             raise NotPermittedError(f"query names the columns {sorted(unsigned)}, which the terms do not list")
 
-        def compute_answer() -> Update:
-            with _report_unreadable_records(terms):
-                records = read_records(names) if names and read_records else {}
-            return answer_query(
-                query, assignment, records, terms, lambda: self._prepare_call(selection, check_cancellation)
-            )
+        def read_query_inputs() -> Callable[[], Update]:
+            records = self._read_signed_records(names)
+            prepare_call = read_fields() if needs_client else None
+            return partial(answer_query, query, assignment, records, terms, prepare_call)
 
-        return compute_answer
+        return read_query_inputs
 
     def _run_in_background(
         self, selection: Selection, compute_update: Callable[[], Update], check_cancellation: Callable[[], None]
     ) -> Update | Exception:
         """Return by the training deadline, even if `fit` does not, unless it holds the GIL."""
-        deadline, timeout_error = selection.compute_training_deadline(), build_timeout_error()
+        deadline = selection.compute_training_deadline()
 
         def run_training() -> Update | Exception:
-            # The call of an earlier round may still run.
-            if not self._trainer_lock.acquire(timeout=max(0, deadline - time.monotonic())):
-                return timeout_error
             try:
                 return compute_update()
             except SystemExit as error:
                 return RuntimeError(f"training code called sys.exit({error.code!r})")
             except Exception as error:
                 return error
-            finally:
-                self._trainer_lock.release()
 
-        future = start_thread(run_training)
-        while not wait([future], min(POLL_SECONDS, deadline - time.monotonic())).done:
-            if time.monotonic() >= deadline:
-                return timeout_error
-            check_cancellation()
-        return future.result()
+        def wait_for_call(call: Future[Update | Exception]) -> bool:
+            while not wait([call], min(POLL_SECONDS, deadline - time.monotonic())).done:
+                if time.monotonic() >= deadline:
+                    return False
+                check_cancellation()
+            return True
 
-    def _prepare_call(self, selection: Selection, check_cancellation: Callable[[], None]) -> ClientCall:
-        columns = self._terms.columns if self._terms else {}
-        with _report_unreadable_records(self._terms):
-            fields = selection.assignment.scope.fields
-            data = self._read_fields({name: columns.get(name, ()) for name in fields}, check_cancellation)
+        if self._latest_call and not wait_for_call(self._latest_call):
+            self._blocking_call, self._blocked_round = self._latest_call, selection.assignment.round
+            return build_timeout_error()
+        self._latest_call = call = start_thread(run_training)
+        return call.result() if wait_for_call(call) else build_timeout_error()
+
+    def _prepare_call(
+        self, selection: Selection, data: dict[str, Any], check_cancellation: Callable[[], None]
+    ) -> ClientCall:
         check_cancellation()
         if (client := unwrap_client(self.build_client(data))) is None:
             raise NoExamplesError("build_client returned None")
@@ -378,9 +422,18 @@ class Contributor:
             selection.assignment,
             self.config,
             self.tensor_names,
-            keeps_file_order=not any(columns.values()),
+            keeps_file_order=not (self._terms and any(self._terms.columns.values())),
             deadline=selection.compute_training_deadline(),
         )
+
+
+def _lacks_evaluation(build_client: Any) -> bool:
+    """Only a client's class shows that before any data is read. A FlowerApp gets its methods from its app."""
+    return (
+        isinstance(build_client, type)
+        and has_method(build_client, "fit")
+        and not (has_method(build_client, "evaluate") or issubclass(build_client, FlowerApp))
+    )
 
 
 def _lacks_columns(terms: Terms, columns_by_field: Mapping[str, Collection[str]]) -> bool:

@@ -15,6 +15,7 @@ from fedfence.errors import (
     NoMandateError,
     NoRecordsError,
     NotEligibleError,
+    TrainerBlockedError,
     TrainingCodeError,
 )
 from fedfence.linked_patient import LinkedPatient
@@ -57,7 +58,8 @@ class StatusReporter:
 
     def record_status(self, mandate: Mandate, error: BaseException | None = None, *, is_turn: bool = False) -> None:
         """`error` must not depend on a model, which could otherwise select who reports."""
-        if isinstance(error, NoMandateError) and not isinstance(error, NotEligibleError):
+        has_ended = isinstance(error, NoMandateError) and not isinstance(error, NotEligibleError)
+        if has_ended or isinstance(error, TrainerBlockedError):
             return
         grant_cluster, (state, column) = mandate.grant.header.cluster_id.hex(), self._classify_error(mandate, error)
         status = _Status(grant_cluster, mandate.position, state, column, is_turn and error is not None)

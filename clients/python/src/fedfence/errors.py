@@ -80,6 +80,10 @@ class NotReadyError(FedfenceError):
     """The device cannot read its records now. It spends no budget, and does not check in until a read succeeds."""
 
 
+class TrainerBlockedError(NotReadyError):
+    """A call of the training code has outlasted its own turn and the next. The device waits until it returns."""
+
+
 class NoExamplesError(FedfenceError):
     """`fit` reported 0 examples."""
 
@@ -89,7 +93,7 @@ class UnsupportedQueryError(FedfenceError):
 
 
 class NotPermittedError(FedfenceError):
-    """The round exceeds the patient's mandate, or the training code reads a field outside the round."""
+    """The round exceeds the patient's mandate, or the participant cannot be limited to its terms."""
 
 
 @contextmanager

@@ -3,15 +3,15 @@
 import math
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
-from typing import Any
+from typing import Any, NoReturn
 
 from fedfence.client import Study
-from fedfence.code_errors import check_method, check_signature, has_method, unwrap_client
+from fedfence.code_errors import check_signature
 from fedfence.consent import ALL_STUDIES, Mandate
 from fedfence.contributor import Contributor, RecordReader
-from fedfence.errors import InvalidDataError, check_range
+from fedfence.errors import InvalidDataError, TrainingCodeError, check_range
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.session_loop import Outcome, ServedStudies, SessionLoop
@@ -65,12 +65,15 @@ class Participant(_SessionRunner):
     ) -> None:
         """In each round, `build_client` receives the results of `read_field` for exactly the round's data fields.
 
+        A result is a table, which the library reduces to the field's columns and to the rows that meet the criteria.
+        Without criteria, it may be any other container of exactly the columns that the call has named.
         `fit` receives `config`, with the keys "server_round", "parent_version" and "remaining_seconds" added.
-        `read_columns` replaces `read_field`, and also receives the field's columns. `tensor_names` is the order of the
-        arrays of `fit`. `is_eligible` reports, once per grant, whether the device has records that meet the terms.
-        Without any record, it returns None to be asked again.
-        `read_records` answers rounds of statistics: it maps each of the given columns to its eligible records' values.
+        `read_columns` replaces `read_field`, and also receives the field's columns, followed by those of the criteria.
+        `tensor_names` is the order of the arrays of `fit`. `is_eligible` reports, once per grant, whether the device
+        has records that meet the terms. Without any record, it returns None to be asked again.
+        `read_records` answers rounds of statistics: it returns a table with the given columns.
         The participant serves only the criteria of `study`, or of its first mandate if `study` is a name or an ID.
+        `build_client` and the client's methods run on another thread than the functions that supply data.
         """
         if (read_field is None) == (read_columns is None):
             raise InvalidDataError("expected exactly one of read_field and read_columns")
@@ -93,43 +96,13 @@ class Participant(_SessionRunner):
             patient, study_id, lambda mandate: contributor if mandate.grant.study_id == study_id else None
         )
 
-    @classmethod
-    def wrap_client(
-        cls,
-        patient: Patient | LinkedPatient,
-        study: Study | str | int,
-        client: FitClient,
-        *,
-        fields: Collection[str] | Mapping[str, Collection[str]],
-        config: Mapping[str, Scalar] | None = None,
-        tensor_names: Sequence[str] | None = None,
-        is_eligible: Callable[[Terms], bool | None] | None = None,
-        read_records: RecordReader | None = None,
-    ) -> "Participant":
-        """Train with a client that already holds its data. `fields` names every data field that it reads.
-
-        `fit` is called only in rounds that ask for all of `fields`. After a study has removed a column, `fields`
-        must map each field to the columns that the client reads.
-        """
-        if isinstance(fields, str) or not fields:
-            raise InvalidDataError(f"fields is {fields!r}, expected the names of the data fields that the client reads")
-        client = unwrap_client(client)
-        if has_method(client, "fit"):
-            check_method(client, "fit")
-        participant = cls(
-            patient,
-            study,
-            lambda _: client,
-            lambda _: None,
-            config=config,
-            tensor_names=tensor_names,
-            is_eligible=is_eligible,
-            read_records=read_records,
+    @staticmethod
+    def wrap_client(*_arguments: object, **_options: object) -> NoReturn:
+        """Raise a TrainingCodeError that says how to upgrade a program of an earlier release."""
+        raise TrainingCodeError(
+            "the library cannot check the records that a client already holds, so wrap_client was removed: "
+            "use Participant(patient, study, build_client, read_field), and give the client the data of build_client"
         )
-        participant._contributor.required_fields = frozenset(fields)
-        participant._contributor.declared_columns = fields if isinstance(fields, Mapping) else None
-        participant._contributor.skips_evaluation = not has_method(client, "evaluate")
-        return participant
 
     def run_round(self, *, timeout_seconds: float = math.inf) -> Outcome:
         """Wait up to `timeout_seconds` for the device's next selection, then train and upload, which may take longer.

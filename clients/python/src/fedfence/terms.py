@@ -2,14 +2,14 @@
 
 import hashlib
 import itertools
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
 
 from fedfence.cells import get_compared_value, may_be_code
-from fedfence.containers import read_column
+from fedfence.containers import Cell, read_column
 from fedfence.declarations import COLUMN_TYPES, NO_VALUE, Declaration, imply_declaration
 from fedfence.encoding import JsonObject, Reader, decode_base64
 from fedfence.errors import InvalidDataError, NotPermittedError, report_malformed
@@ -21,6 +21,13 @@ _TERMS_TAG, _TYPED_TERMS_TAG = "fedfence/terms/1", "fedfence/terms/2"
 # With this operator and value, terms of format 1 mark a column of codes.
 _CODE_COMPARISON = ("!=", NO_VALUE)
 _HASH_SIZE = 32
+
+
+def _read_columns(table: Any, names: Iterable[str]) -> dict[str, list[Cell]]:
+    columns = {name: read_column(table, name) for name in names}
+    if len(set(map(len, columns.values()))) > 1:
+        raise InvalidDataError("table has columns of different lengths")
+    return columns
 
 
 @dataclass(frozen=True)
@@ -151,18 +158,19 @@ class Terms:
             raise record_error
         return True
 
+    def match_records(self, table: Any, decimal_separator: Literal[".", ","] = ".") -> list[bool]:
+        """Return whether each row of `table` is eligible. The terms must have a criterion."""
+        columns = _read_columns(table, [column for column, _, _ in self.criteria])
+        records = (dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True))
+        return [self.meets_criteria(record, decimal_separator) for record in records]
+
     def select_records(self, table: Any, decimal_separator: Literal[".", ","] = ".") -> Any:
         """Return the eligible rows of a DataFrame or a structured array. A mapping of columns gives one of lists."""
-        columns = {column: read_column(table, column) for column, _, _ in self.criteria}
-        if not columns:
+        if not self.criteria:
             return table
+        is_eligible = self.match_records(table, decimal_separator)
         if isinstance(table, Mapping):
-            columns = {name: read_column(table, name) for name in table}
-        if len(set(map(len, columns.values()))) > 1:
-            raise InvalidDataError("table has columns of different lengths")
-        records = (dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True))
-        is_eligible = [self.meets_criteria(record, decimal_separator) for record in records]
-        if isinstance(table, Mapping):
+            columns = _read_columns(table, table)
             return {name: list(itertools.compress(cells, is_eligible)) for name, cells in columns.items()}
         return table[np.array(is_eligible, bool)]
 

@@ -52,20 +52,24 @@ def answer_query(
     assignment: Assignment,
     records: Records,
     terms: Terms | None,
-    prepare_call: Callable[[], "ClientCall"],
+    prepare_call: Callable[[], "ClientCall"] | None,
     *,
     generator: np.random.Generator | None = None,
 ) -> Update:
-    """Return the upload of a device's vector. `records` has the columns that the query names."""
+    """Return the upload of a device's vector. `records` has the columns that the query names.
+
+    Only a RecordQuery needs no `prepare_call`.
+    """
     declarations, means = terms.declarations if terms else None, None
     if isinstance(query, RecordQuery):
         values = query.compute_values(records, declarations)
-    elif isinstance(query, Subgroups):
-        record_count, means = prepare_call().evaluate_model()
-        values = query.compute_values(record_count, means, records, declarations)
     else:
+        assert prepare_call
         record_count, means = prepare_call().evaluate_model()
-        values = query.compute_values(record_count, means)
+        if isinstance(query, Subgroups):
+            values = query.compute_values(record_count, means, records, declarations)
+        else:
+            values = query.compute_values(record_count, means)
     payload = quantize_delta(values, 1, 0, generator)[0] if assignment.charge else encode_digits(values)
     return Update(payload, metrics=means)
 

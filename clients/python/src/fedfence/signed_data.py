@@ -1,0 +1,73 @@
+"""The reduction of an app's data to the rows and columns that the terms permit."""
+
+import itertools
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.recfunctions import repack_fields
+
+from fedfence.errors import InvalidDataError, MissingColumnError, TrainingCodeError
+from fedfence.terms import Terms
+
+
+def add_criteria_columns(columns: Sequence[str], terms: Terms | None) -> tuple[str, ...]:
+    """Return the columns that select_signed_data needs in order to return `columns`."""
+    return tuple(dict.fromkeys([*columns, *(column for column, _, _ in (terms.criteria if terms else ()))]))
+
+
+def select_signed_data(data: Any, columns: Sequence[str], terms: Terms, requested_names: Sequence[str]) -> Any:
+    """Return the eligible rows of `data` with only `columns`, in a container of the same kind where possible.
+
+    `data` is the app's answer to a request for `requested_names`. If it names no columns, it counts as those.
+    """
+    if isinstance(data, list | tuple) and all(isinstance(record, Mapping) for record in data):
+        records = [(record, _list_present_columns(record, columns, terms)) for record in data]
+        return [{name: record[name] for name in names} for record, names in records if terms.meets_criteria(record)]
+    if (names := _list_column_names(data, columns)) is None:
+        if terms.criteria or (data is not None and tuple(requested_names) != tuple(columns)):
+            raise TrainingCodeError(
+                f"the data for {list(requested_names)} is a {type(data).__name__}, expected a DataFrame, a structured "
+                f"array, a mapping or a list of mappings with the columns {list(add_criteria_columns(columns, terms))}"
+            )
+        return _select_rows(data, None)
+    if not names:
+        return data
+    present = _list_present_columns(names, columns, terms)
+    is_eligible = terms.match_records(data) if terms.criteria else None
+    if isinstance(data, np.ndarray):
+        # The view of some fields still has the bytes of the others.
+        return _select_rows(repack_fields(data[present]), is_eligible)
+    if hasattr(data, "iloc") and data.ndim == 2:
+        return _select_rows(data[present], is_eligible)
+    return {name: _select_rows(data[name], is_eligible) for name in present}
+
+
+def _list_column_names(data: Any, columns: Sequence[str]) -> list[Any] | None:
+    if isinstance(data, Mapping):
+        return list(data)
+    for owner, attribute in (getattr(data, "dtype", None), "names"), (data, "column_names"), (data, "columns"):
+        if (names := getattr(owner, attribute, None)) is not None:
+            return list(names)
+    # A Series is a column, or else one record whose index has the names.
+    keys = data.keys() if hasattr(data, "keys") else ()
+    return list(keys) if any(column in keys for column in columns) else None
+
+
+def _list_present_columns(names: Collection[Any], columns: Sequence[str], terms: Terms) -> list[str]:
+    """An app may lack some of `columns`, such as one that an amendment has added."""
+    present = [column for column in columns if column in names]
+    for column in add_criteria_columns(present or columns, terms):
+        if column not in names:
+            raise MissingColumnError(column)
+    return present
+
+
+def _select_rows(values: Any, is_eligible: list[bool] | None) -> Any:
+    if is_eligible is not None:
+        if len(values) != len(is_eligible):
+            raise InvalidDataError(f"a column has {len(values)} values, and the criteria's have {len(is_eligible)}")
+        is_array = hasattr(values, "ndim")
+        values = values[np.array(is_eligible, bool)] if is_array else list(itertools.compress(values, is_eligible))
+    # An index is a column that the terms do not list.
+    return values.reset_index(drop=True) if hasattr(values, "iloc") else values
