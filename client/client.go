@@ -64,14 +64,14 @@ type Options struct {
 	// an eighth of them. The default is 256.
 	MaxPooledConnections int
 	// ServerListPath, if set, is a file that keeps the server list, which the Client learns
-	// from responses, across restarts. A Participant keeps the list without it.
+	// from responses, across restarts. A Patient with a file keeps the list without it (see Patient.PersistAt).
 	ServerListPath string
 	// StateDirectory keeps the state of each device that has no file of its own (see Patient.PersistAt),
 	// and the latest statement of the root key (see Client.Cluster).
 	// The default is fedfence/devices in os.UserConfigDir. InMemory keeps nothing.
 	StateDirectory string
-	// Now is the local wall clock, which may be wrong. It dates audit requests, and
-	// measures the time between two sessions. The default is time.Now.
+	// Now is the local wall clock, which may be wrong. It dates audit requests, checks the expiry of
+	// certificates, and measures the time between two sessions. The default is time.Now.
 	Now func() time.Time
 }
 
@@ -113,7 +113,7 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 		Credential: options.Credential, Dial: options.Dial, Observer: options.Observer, IsPooled: options.Connections == Pooled,
 		AttemptTimeout: options.AttemptTimeout, WriteWaitTimeout: options.WriteWaitTimeout,
 		MaxPooledConnections: options.MaxPooledConnections, ServerListPath: options.ServerListPath,
-		StatementPath: getStatementPath(cluster, options.StateDirectory),
+		StatementPath: getStatementPath(cluster, options.StateDirectory), Now: options.Now,
 	})
 	if err != nil {
 		return nil, err

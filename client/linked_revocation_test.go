@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -107,4 +108,45 @@ func TestPatientHasTheStoredServerListBeforeAnySession(t *testing.T) {
 	c := p.mock.newClient(t, client.Options{StateDirectory: p.directory})
 	c.NewLinkedPatient(p.pairing, p.deviceKey)
 	require.Equal(t, "stored", c.ListServers().Ledgers[0].Name)
+}
+
+func TestSessionSendsAnIntactRevocationBesideAnUnreadableFile(t *testing.T) {
+	t.Parallel()
+	for name, addDefect := range map[string]func(path string) error{
+		"damaged revocation": func(path string) error {
+			return os.WriteFile(filepath.Join(path+".revocations", protocol.NewID().String()+".json"), nil, 0o600)
+		},
+		"unreadable mandates": func(path string) error { return os.Mkdir(path+".mandates", 0o700) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newTestPhone(t)
+			p.joinStudy(1)
+			p.revokeOffline(1)
+			require.NoError(t, os.RemoveAll(p.getStatePath()+".mandates"))
+			require.NoError(t, addDefect(p.getStatePath()))
+			_, participant := p.startProcess(trainConstant)
+			_, err := participant.RunSession(t.Context())
+			require.ErrorContains(t, err, p.getStatePath())
+			p.requireNoMandates()
+		})
+	}
+}
+
+func TestPatientStoresTheServerListWithoutASession(t *testing.T) {
+	t.Parallel()
+	m, path := startMockExchange(t), filepath.Join(t.TempDir(), "patient.json")
+	list := m.cluster.ListServers()
+	list.Aggregators = []protocol.Server{{Name: "moved", Address: list.Aggregators[0].Address}}
+	m.advertiseList(list)
+	openPatient := func() (*client.Client, *client.Patient) {
+		c := m.newClient(t, client.Options{})
+		patient := c.NewPatient(protocol.NewID(), generateKey(t))
+		patient.PersistAt(path)
+		return c, patient
+	}
+	_, patient := openPatient()
+	mustSucceed(patient.Revoke(t.Context(), mockStudy))
+	restarted, _ := openPatient()
+	require.Equal(t, list.Aggregators, restarted.ListServers().Aggregators)
 }

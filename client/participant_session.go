@@ -42,7 +42,7 @@ type participantSession[F any] struct {
 	store   sessionStore
 	wakeup  chan struct{}
 	// tasks are the turns in progress and the sender of revocations.
-	tasks                       sync.WaitGroup
+	tasks, revocationTask       sync.WaitGroup
 	taskCount, runningReadCount atomic.Int32
 	isRevoking, isUnsaved       atomic.Bool
 	isReportingStatus           atomic.Bool
@@ -146,10 +146,8 @@ func (s *participantSession[F]) runLoop() error {
 		// A task that ends after this line also wakes the loop.
 		isIdle, isReading := s.taskCount.Load() == 0, s.runningReadCount.Load() > 0
 		state, changed, err := s.Patient.watchState()
-		if errors.Is(err, ErrDeviceUnlinked) {
-			s.finishRevocations()
-		}
 		if err != nil {
+			s.finishRevocations()
 			return err
 		}
 		now := time.Now()
@@ -213,7 +211,9 @@ func (s *participantSession[F]) startRevocations() (isStarted bool) {
 	if !s.resendsRevocations() || s.isRevoking.Swap(true) {
 		return false
 	}
+	s.revocationTask.Add(1)
 	s.startTask(func() {
+		defer s.revocationTask.Done()
 		err := s.Patient.ResendRevocations(s.ctx)
 		s.isRevoking.Store(s.ctx.Err() != nil && errors.As(err, new(*UnavailableError)))
 		s.reportError(err)
@@ -221,11 +221,12 @@ func (s *participantSession[F]) startRevocations() (isStarted bool) {
 	return true
 }
 
-// finishRevocations sends the pending revocations of an unlinked patient, which the next patient's sessions do not send.
+// finishRevocations sends the readable pending revocations before an error of the state ends the session, because
+// it would end each later one too, and the next patient's sessions do not send those of an unlinked patient.
 // With untilCanceled, it repeats until none is pending.
 func (s *participantSession[F]) finishRevocations() {
 	for delay := time.Duration(0); ; delay = localRetryInterval {
-		s.tasks.Wait()
+		s.revocationTask.Wait()
 		if !s.Patient.GetState().IsRevocationPending(protocol.AllStudies) || delay > 0 && s.mode != untilCanceled || timeutil.Sleep(s.ctx, delay) != nil {
 			return
 		}

@@ -26,7 +26,8 @@ type PatientStore interface {
 }
 
 // PersistAt keeps the device's state beside path, instead of in Options.StateDirectory: the spent budget in
-// PATH.spent, the schedule and TLS tickets in PATH.session, and a linked patient's mandates in PATH.mandates. A patient
+// PATH.spent, the schedule and TLS tickets in PATH.session, the server list in PATH.servers,
+// and a linked patient's mandates in PATH.mandates. A patient
 // who is linked, or already has a PatientStore, keeps the outbox in PATH.revocations. Call it before any other method.
 func (p *Patient) PersistAt(path string) {
 	p.statePath, p.statePathErr = jsonfile.ResolvePath(path), nil

@@ -48,8 +48,9 @@ func ResetSessionState(path string) error {
 	return nil
 }
 
-// restoreServers lets a revocation that precedes any session use the stored server list and revoked nodes.
+// restoreServers lets a revocation outside a session use the stored server list and revoked nodes, and makes every call store them.
 func (p *Patient) restoreServers() {
+	p.client.transport.Directory.AddCacheFile(p.statePath + ".servers")
 	var content sessionFile
 	if jsonfile.ReadValue(p.statePath+sessionSuffix, sessionFormatVersion, &content) == nil && strings.HasPrefix(content.Owner, p.client.Cluster().ID.String()) {
 		p.client.transport.Directory.RestoreServers(content.Servers)

@@ -135,6 +135,27 @@ func TestCancelEndsTrainingAndALaterSessionSendsAnOfflineRevocation(t *testing.T
 	}, clustertest.TestTimeout, clustertest.PollInterval)
 }
 
+func TestTrainerThatOutlastsItsSessionBlocksNoRevocation(t *testing.T) {
+	t.Parallel()
+	model, err := filepath.Abs("../examples/device/initial.safetensors")
+	require.NoError(t, err)
+	_, startApp := startLinkedDevice(t,
+		"terms: {purpose: research, currency: USD, privacy: none, description: Text., fields: [dose]}\nmodel: {file: "+model+"}", newFixedSource(1))
+	device, timeoutMs, isChecked := startApp(), clustertest.TestTimeout.Milliseconds(), false
+	session := device.NewSession(timeoutMs)
+	session.SetTrainer(trainerFunc(func(*Task) error {
+		session.Cancel()
+		assert.Error(t, device.RevokeMandates(AllStudies, 0))
+		_, err := device.NewSession(timeoutMs).Run()
+		assert.ErrorIs(t, err, errSessionRunning)
+		isChecked = assert.False(t, device.HasPendingRevocation())
+		return nil
+	}))
+	_, err = session.Run()
+	require.NoError(t, err)
+	require.True(t, isChecked)
+}
+
 func TestPhoneWithoutTheStudyCodeUploadsNothingAndStopsCheckingIn(t *testing.T) {
 	t.Parallel()
 	model, err := filepath.Abs("../examples/device/initial.safetensors")

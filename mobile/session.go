@@ -57,6 +57,7 @@ func (s *Session) Cancel() { s.cancel() }
 
 // Run sends pending revocations, and serves every study that is due. It returns when nothing more
 // fits in the window. An unreachable server and a failed round are not errors: they are in the result's Log.
+// While another session runs, it only sends pending revocations, and fails.
 func (s *Session) Run() (*SessionResult, error) {
 	defer s.cancel()
 	d := s.device
@@ -64,6 +65,10 @@ func (s *Session) Run() (*SessionResult, error) {
 		return nil, fmt.Errorf("windowMs is %d, expected a positive duration", s.windowMs)
 	}
 	if !d.sessionMutex.TryLock() {
+		// That session's window may have ended, while a Trainer or a RecordSource has yet to return.
+		if d.HasPendingRevocation() {
+			return nil, errors.Join(errSessionRunning, d.patient.Load().Patient.ResendRevocations(s.ctx))
+		}
 		return nil, errSessionRunning
 	}
 	defer d.sessionMutex.Unlock()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -122,9 +123,13 @@ func (c *connection) isShed(attempt *AttemptContext) bool {
 }
 
 // runHandshake adds crypto/tls to the result of dialSocket. After an error the connection is closed.
-func (c *connection) runHandshake(attempt *AttemptContext) error {
+func (t *Transport) runHandshake(c *connection, attempt *AttemptContext) error {
 	config := attempt.Server.tls.Clone()
-	config.RootCAs = c.roots
+	// VerifyConnection replaces the verification of crypto/tls, which would depend on the wall clock.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return cmp.Or(verifyCertificate(state, c.roots, config.ServerName, t.options.Now()), t.Directory.refuseRevokedNode(state))
+	}
 	config.ClientSessionCache = sessionCache{attempt.Link, c.version, attempt.Standby.IsDeclineLikely}
 	if config.ServerName == protocol.AggregatorServerName && !attempt.Link.IsPooled {
 		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.DeviceALPN)
@@ -149,6 +154,10 @@ func (c *connection) runHandshake(attempt *AttemptContext) error {
 			return &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	if err := t.Directory.checkExpiry(client.ConnectionState().PeerCertificates[0], config.ServerName, t.options.Now()); err != nil {
+		c.closeSocket()
+		return err
 	}
 	attempt.Link.SetRoundTrip(max(c.dialDuration, time.Since(c.dialEndTime)))
 	return nil

@@ -25,7 +25,7 @@ func (r revokedNodes) addRevocations(cluster *protocol.Cluster, revocations []pr
 	return r
 }
 
-// refuseRevokedNode is a tls.Config.VerifyConnection. The name in the certificate decides, at any address.
+// refuseRevokedNode decides by the name in the certificate, at any address.
 func (d *Directory) refuseRevokedNode(state tls.ConnectionState) error {
 	return protocol.CheckNodeCertificate(state.PeerCertificates, d.current.Load().revoked.names)
 }

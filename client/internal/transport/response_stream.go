@@ -61,7 +61,7 @@ func (t *Transport) sendRequest(attempt *AttemptContext, pool *ConnectionPool, w
 			return nil, err
 		}
 	}
-	if err := conn.runHandshake(attempt); err != nil {
+	if err := t.runHandshake(conn, attempt); err != nil {
 		return nil, err
 	}
 	attempt.Link.Chains.hasFailed.Store(false)

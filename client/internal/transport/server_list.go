@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -89,28 +91,49 @@ func (s *serverSet) closeIdleConnections() {
 // Directory follows the server list that responses carry.
 type Directory struct {
 	clusterFile              *protocol.Cluster
-	cachePath                string
 	newLedger, newAggregator func(protocol.Server) *Server
 
 	current   atomic.Pointer[serverSet]
 	isLearned atomic.Bool
 	// isOutageNew is set by each response of an aggregator, and cleared by IsDiscoveryDue.
 	isOutageNew atomic.Bool
+	// expiryMutex guards expiredLedgers, which are the names in the latest certificates that the wall clock takes for expired.
+	expiryMutex    sync.Mutex
+	expiredLedgers []string
 	// mutex serializes changes of current, and guards the remaining fields.
 	mutex         sync.Mutex
 	anchor        *trustAnchor
 	discoveryTime time.Time
 	// supersededList was stored with another cluster file. It adds fallbacks until the Client learns a list.
 	supersededList string
+	// cachePaths are the files that keep the list. hasResponseList is set once a server has changed it.
+	cachePaths      []string
+	hasResponseList bool
 }
 
-// loadServers starts from the cached list. Without a valid one, it starts from the cluster file.
-func (d *Directory) loadServers() {
+// loadServers starts from the list at cachePath. Without a valid one, it starts from the cluster file.
+func (d *Directory) loadServers(cachePath string) {
 	d.current.Store(new(serverSet))
-	cached, _ := os.ReadFile(d.cachePath)
 	d.adoptClusterFile()
-	if d.RestoreServers(string(cached)); d.isLearned.Load() && !strings.HasPrefix(string(cached), sourcePrefix) {
-		d.writeCache()
+	d.AddCacheFile(cachePath)
+}
+
+// AddCacheFile restores the list at path, and keeps each later one there. It ignores "".
+func (d *Directory) AddCacheFile(path string) {
+	if path == "" {
+		return
+	}
+	cached, _ := os.ReadFile(path)
+	d.RestoreServers(string(cached))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if slices.Contains(d.cachePaths, path) {
+		return
+	}
+	d.cachePaths = append(d.cachePaths, path)
+	lacksSource := len(cached) > 0 && !strings.HasPrefix(string(cached), sourcePrefix)
+	if d.isLearned.Load() && (d.hasResponseList || lacksSource) && string(cached) != d.encodeLearnedList() {
+		d.writeCache(path)
 	}
 }
 
@@ -161,8 +184,8 @@ func (d *Directory) encodeLearnedList() string {
 	return d.formatSource() + strings.Join(d.current.Load().list.EncodeEntries(), ",")
 }
 
-func (d *Directory) writeCache() {
-	if err := durable.WriteFile(d.cachePath, []byte(d.encodeLearnedList()), 0o600); err != nil {
+func (d *Directory) writeCache(path string) {
+	if err := cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, []byte(d.encodeLearnedList()), 0o600)); err != nil {
 		slog.Warn("the server list was not cached", "error", err)
 	}
 }
@@ -230,8 +253,10 @@ func (d *Directory) learnServers(sender *Server, encoded string) {
 	}
 	d.supersededList = ""
 	d.adoptList(list, tag, revoked)
-	if d.isLearned.Store(true); d.cachePath != "" {
-		d.writeCache()
+	d.isLearned.Store(true)
+	d.hasResponseList = true
+	for _, path := range d.cachePaths {
+		d.writeCache(path)
 	}
 }
 
@@ -245,6 +270,14 @@ func (d *Directory) IsDiscoveryDue() bool {
 		d.discoveryTime = time.Now().Add(rand.N(maxDiscoveryDelay))
 	}
 	return isDue
+}
+
+// advanceDiscovery makes the next outage of the aggregators lead to a ledger call at once.
+func (d *Directory) advanceDiscovery() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isOutageNew.Store(false)
+	d.discoveryTime = time.Time{}
 }
 
 // ListServers returns the last list that a server sent, or else the cluster file's. The caller must not modify it.

@@ -15,7 +15,7 @@ func newTestDirectory(t *testing.T, clusterFile string) *Directory {
 	anchor := &trustAnchor{cluster: cluster}
 	newServer := func(entry protocol.Server) *Server { return &Server{Server: entry, anchor: anchor} }
 	directory := &Directory{clusterFile: cluster, anchor: anchor, newLedger: newServer, newAggregator: newServer}
-	directory.loadServers()
+	directory.loadServers("")
 	return directory
 }
 

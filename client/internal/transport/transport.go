@@ -29,6 +29,8 @@ type Options struct {
 	ServerListPath                   string
 	// StatementPath, if set, is the file that keeps the root key's latest statement.
 	StatementPath string
+	// Now is the wall clock, which may be wrong. The default is time.Now.
+	Now func() time.Time
 }
 
 // Transport is what all calls of a client share. It is safe for concurrent use.
@@ -63,19 +65,21 @@ func New(cluster *protocol.Cluster, options Options) (*Transport, error) {
 	if options.Dial == nil {
 		options.Dial = newDialer(options.Credential != nil).DialContext
 	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	anchor, err := newTrustAnchor(ApplyStoredStatement(cluster, options.StatementPath))
 	if err != nil {
 		return nil, err
 	}
 	t := &Transport{options: options}
 	ledgerTLS, aggregatorTLS := newTLSConfig(protocol.LedgerServerName), newTLSConfig(protocol.AggregatorServerName)
-	ledgerTLS.VerifyConnection, aggregatorTLS.VerifyConnection = t.Directory.refuseRevokedNode, t.Directory.refuseRevokedNode
 	if options.Credential != nil {
 		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 		ledgerTLS.NextProtos = append(ledgerTLS.NextProtos, protocol.CredentialALPN)
 	}
 	ledgerLink, aggregatorLink := &Link{IsPooled: true}, &Link{IsPooled: true}
-	t.Directory.clusterFile, t.Directory.anchor, t.Directory.cachePath = cluster, anchor, options.ServerListPath
+	t.Directory.clusterFile, t.Directory.anchor = cluster, anchor
 	t.Directory.newLedger = func(ledger protocol.Server) *Server {
 		return &Server{
 			Server: ledger, anchor: t.Directory.anchor, Services: newControlServices(t, ledger.Address), tls: ledgerTLS, pooledLink: ledgerLink,
@@ -87,7 +91,7 @@ func New(cluster *protocol.Cluster, options Options) (*Transport, error) {
 			Server: aggregator, anchor: t.Directory.anchor, tls: aggregatorTLS, pooledLink: aggregatorLink, queue: newAttemptQueue(options.MaxPooledConnections),
 		}
 	}
-	t.Directory.loadServers()
+	t.Directory.loadServers(options.ServerListPath)
 	return t, nil
 }
 

@@ -1,18 +1,24 @@
 """Pending revocations beside other calls, held locks and damaged files."""
 
 import json
+import ssl
 import threading
+import time
+from contextlib import closing
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_SECONDS
+from conftest import TIMEOUT_SECONDS, wait_until
+from test_participant import build_participant
 from test_patient import expect_lost_message, list_states
 
 from fedfence import (
+    FedfenceError,
     InvalidDataError,
     LinkedPatient,
     Participant,
+    ParticipantGroup,
     Patient,
     RejectionError,
     UnavailableError,
@@ -21,6 +27,7 @@ from fedfence import (
 from fedfence.connection import Connection
 from fedfence.consent import Revocation
 from fedfence.encoding import decode_base64, encode_base64
+from fedfence.expiry import NO_CHECK_TIME_FLAG
 from fedfence.files import lock_file
 from fedfence.keys import PrivateKey, compute_fingerprint
 
@@ -309,3 +316,69 @@ def test_device_of_an_earlier_release_can_verify_a_grant(linked, monkeypatch):
     monkeypatch.setattr(linked.client, "call_ledger", omit_flag)
     (mandate,) = linked.sync_mandates()
     assert mandate.grant.validity is None
+
+
+@pytest.mark.parametrize("is_group", [False, True])
+@pytest.mark.parametrize("defect", ["damaged revocation", "unreadable mandates"])
+def test_session_sends_an_intact_revocation_beside_an_unreadable_file(
+    cluster, study, patient, linked, defect, is_group
+):
+    with expect_lost_message(linked.client, is_delivered=False):
+        linked.revoke_mandates(study)
+    if defect == "damaged revocation":
+        Path(f"{linked.path}.revocations", f"{bytes(16).hex()}.json").touch()
+    else:
+        linked.mandates_file.path.unlink()
+        linked.mandates_file.path.mkdir()
+    restarted = LinkedPatient(cluster.build_client(), linked.path)
+    participant = Participant(restarted, study, pytest.fail, pytest.fail)
+    with pytest.raises((FedfenceError, OSError), match=linked.path.name):
+        (ParticipantGroup(restarted, []) if is_group else participant).run_session()
+    assert list_states(patient) == ["revoked"]
+
+
+def test_running_fit_blocks_no_pending_revocation(cluster, study, patient):
+    other = cluster.create_study({"weights": [0.0]}, paused=True)
+    stop_event = threading.Event()
+
+    def fit(parameters, _):
+        with expect_lost_message(offline_client := cluster.build_client(), is_delivered=False):
+            Patient(offline_client, patient.path).revoke_consent(other)
+        wait_until(lambda: not patient.has_pending_revocations())
+        stop_event.set()
+        return parameters, 1, {}
+
+    for granted in study, other:
+        patient.grant_consent(granted)
+    build_participant(patient, study, fit).run_rounds(stop_event=stop_event)
+    assert list_states(patient) == ["active", "revoked"]
+
+
+@pytest.mark.parametrize("wall_seconds", [600, 2**32])
+def test_wrong_wall_clock_blocks_no_revocation(cluster, study, patient, monkeypatch, wall_seconds):
+    """It cannot replace the clock of OpenSSL, which therefore must not read one."""
+    patient.grant_consent(study)
+    monkeypatch.setattr(time, "time", lambda: wall_seconds)
+    client = cluster.build_client()
+    assert client.ledgers._link.tls_context.verify_flags & NO_CHECK_TIME_FLAG
+    Patient(client, patient.path).revoke_consent(study)
+    monkeypatch.undo()
+    assert list_states(patient) == ["revoked"]
+
+
+def test_expired_certificate_of_a_minority_is_refused(cluster, monkeypatch):
+    client = cluster.build_client()
+    monkeypatch.setattr(time, "time", lambda: 2**32)
+
+    def connect_server(group, server):
+        with closing(Connection(group._link, server)) as connection:
+            connection.timeout_seconds = TIMEOUT_SECONDS
+            connection.connect()
+
+    first, second, _ = client.directory.order_servers("ledger")
+    aggregators = [(client.aggregators, server) for server in client.directory.order_servers("aggregator")]
+    for group, server in [*aggregators, (client.ledgers, first), (client.ledgers, first)]:
+        with pytest.raises(ssl.SSLError, match=f"{server.name} expired"):
+            connect_server(group, server)
+    for group, server in [(client.ledgers, second), *aggregators]:
+        connect_server(group, server)

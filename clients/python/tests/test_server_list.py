@@ -2,7 +2,7 @@ import json
 import socket
 
 import pytest
-from conftest import wait_until
+from conftest import TIMEOUT_SECONDS, wait_until
 
 import fedfence
 
@@ -43,6 +43,15 @@ def test_new_cluster_file_precedes_the_stored_list(cluster, outdated_file, tmp_p
 def test_patient_has_the_stored_list_before_any_session(cluster, patient):
     patient.schedule_file.update_entries({"servers": "ledger stored 127.0.0.1:1"})
     assert list_names(fedfence.Patient(cluster.build_client(), patient.path).client, "ledger")[0] == "stored"
+
+
+def test_patient_stores_the_list_without_a_session(patient, outdated_file):
+    def open_patient():
+        return fedfence.Patient(fedfence.Client(outdated_file, timeout_seconds=TIMEOUT_SECONDS), patient.path)
+
+    # The older list of a session must not replace it.
+    patient.schedule_file.update_entries({"servers": "aggregator stored 127.0.0.1:1"})
+    wait_until(lambda: open_patient().get_audit() and "aggregator-0" in list_names(open_patient().client, "aggregator"))
 
 
 def test_discovery_asks_the_ledger_once(outdated_file):

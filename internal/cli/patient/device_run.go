@@ -1,7 +1,9 @@
 package patient
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,7 +12,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/training/linkeddevice"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+const finalRevocationTimeout = 30 * time.Second
 
 type deviceRunOptions struct {
 	dataPath             string
@@ -66,9 +71,18 @@ func runLinkedDevice(cmd *cobra.Command, path string, options deviceRunOptions) 
 		return err
 	}
 	report := func(message string) { fmt.Fprintln(cmd.OutOrStdout(), command.UserText(message)) }
+	// An unusable data file prevents a session, which would send the pending revocations.
+	sendRevocations := func() error {
+		if !patient.Patient.GetState().IsRevocationPending(protocol.AllStudies) {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), cmp.Or(options.window, finalRevocationTimeout))
+		defer cancel()
+		return patient.Patient.ResendRevocations(ctx)
+	}
 	healthData, err := openHealthData(cmd.Context(), patient, device, path, options.dataPath, report)
 	if err != nil {
-		return err
+		return errors.Join(err, sendRevocations())
 	}
 	if healthData != nil {
 		defer healthData.WaitForImport()
@@ -77,7 +91,7 @@ func runLinkedDevice(cmd *cobra.Command, path string, options deviceRunOptions) 
 		Patient: patient, PatientID: device.Pairing.Patient, Device: exchange.NewDevice(device.DeviceKey), DataPath: options.dataPath, HealthData: healthData, Report: report,
 	})
 	if err != nil {
-		return err
+		return errors.Join(err, sendRevocations())
 	}
 	participant.LinkingReadInterval = options.syncInterval
 	if options.window == 0 {

@@ -14,6 +14,7 @@ from typing import TypeVar
 from fedfence.connection import Connection, Link
 from fedfence.encoding import JsonObject, decode_base64, get_integer, read_protobuf_fields
 from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
+from fedfence.expiry import NO_CHECK_TIME_FLAG
 from fedfence.files import FilePath, read_json_file
 from fedfence.revoked_nodes import RevokedNodes
 from fedfence.scope import Scope
@@ -93,7 +94,7 @@ class Client:
         self.timeout_seconds = timeout_seconds
         self.cluster_file = Path(cluster_file).resolve()
         self._credential_file = Path(credential_file).resolve() if credential_file else None
-        self._cache_path = Path(server_list_file) if server_list_file else None
+        self._cache_paths = [Path(server_list_file)] if server_list_file else []
         with report_malformed(f"cluster file {cluster_file}"):
             self._shipped = ClusterDescription.parse_json(read_json_file(Path(cluster_file)))
             self.trust = ClusterTrust(
@@ -110,7 +111,9 @@ class Client:
     def _use_description(self, description: ClusterDescription) -> list[Link]:
         """Return the links to the ledgers and to the aggregators."""
         revoked = RevokedNodes(description.id, description.ca_certificate, description.revoked_nodes)
-        self.directory = ServerDirectory(description.servers, self._cache_path, revoked, description.id)
+        self.directory = ServerDirectory(description.servers, None, revoked, description.id)
+        for path in self._cache_paths:
+            self.directory.add_cache_file(path)
         if description.id != self._shipped.id:
             self.directory.predecessor_servers = self._shipped.servers
         self.previous_cluster_ids, self.is_log_complete = description.previous_ids, description.is_log_complete
@@ -135,6 +138,12 @@ class Client:
             self.directory.restore_servers(previous.encode_servers())
         self.ledgers.replace_link(ledger_link)
         self.aggregators.replace_link(aggregator_link)
+
+    def add_server_list_file(self, path: Path) -> None:
+        """Use `path` as a further `server_list_file`. Each patient does so with the file FILE.servers."""
+        if path not in self._cache_paths:
+            self._cache_paths.append(path)
+            self.directory.add_cache_file(path)
 
     def get_witness(self) -> JsonObject | None:
         """Return the `witness` of the cluster file, which no statement replaces, or else that of the latest one."""
@@ -221,6 +230,7 @@ class Client:
 def _build_tls_context(ca_certificate: str, credential_file: FilePath | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_flags |= NO_CHECK_TIME_FLAG
     context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(cadata=ca_certificate)

@@ -116,7 +116,7 @@ class Connection(http.client.HTTPConnection):
         try:
             self.sock = link.wrap_socket(self.sock, standby_token, is_declinable=self.is_declinable)
             self.sock.do_handshake()
-            link.directory.revoked.check_peer(self.sock)
+            link.directory.check_peer(self.sock, link.role)
         except OSError as error:
             self.close()
             self.needs_statement = isinstance(error, ssl.SSLCertVerificationError)

@@ -82,7 +82,7 @@ class LinkedPatient(Revoker):
         fingerprint = compute_fingerprint(self.device_key.public_key).hex()
         self.mandates_file = MandatesFile(self.path, client, f"{format_pairing_code(*pairing)}/{fingerprint}")
         schedule_file = ScheduleFile(self.path, client.cluster_id, *pairing, self.device_key.public_key)
-        super().__init__(client, StateStore(client, self.mandates_file, self.path, self.id), schedule_file)
+        super().__init__(client, self.path, StateStore(client, self.mandates_file, self.path, self.id), schedule_file)
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key, self.store)
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()

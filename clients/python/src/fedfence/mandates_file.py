@@ -18,7 +18,11 @@ class MandatesFile:
         self._cache: tuple[JsonObject, ConsentState] = {}, ConsentState()
 
     def has_state(self) -> bool:
-        return self._read_state() is not None
+        """Return True also for a file that cannot be opened, whose error must not prevent a revocation."""
+        try:
+            return self._read_state() is not None
+        except OSError:
+            return True
 
     def load_state(self) -> ConsentState:
         stored, (cached, state) = self._read_state() or {}, self._cache

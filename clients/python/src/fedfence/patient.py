@@ -66,7 +66,7 @@ class Patient(Revoker):
         self.device_key = self._identity.device_key
         file = IdentityFile(self.path, client, self._identity.patient_key)
         schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
-        super().__init__(client, StateStore(client, file, self.path, self.id), schedule_file)
+        super().__init__(client, self.path, StateStore(client, file, self.path, self.id), schedule_file)
         self.spending_file = SpendingFile(self.path, client, self.id, self.device_key, self.store)
 
     @classmethod

@@ -12,6 +12,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from fedfence.expiry import read_node_name
+
 
 def verify_authority_signature(ca_certificate: str, message: bytes, signature: bytes) -> None:
     """Raise InvalidSignature unless one of the PEM certificates in `ca_certificate` signed `message`."""
@@ -50,9 +52,7 @@ class RevokedNodes:
         """Raise ssl.SSLError if the peer is revoked. The name in its certificate decides, at any address."""
         if not self.names:
             return
-        certificate = x509.load_der_x509_certificate(tls_socket.getpeercert(binary_form=True) or b"")
-        name = str(certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0].value)
-        if name in self.names:
+        if (name := read_node_name(tls_socket)) in self.names:
             raise ssl.SSLError(f"the credential of node {name} is revoked")
 
     def _verify_signature(self, name: str, signature: bytes) -> None:

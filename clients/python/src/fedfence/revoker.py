@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 from fedfence.client import Client, Study
 from fedfence.consent import ALL_STUDIES, Mandate
@@ -31,11 +32,12 @@ def select_error(errors: list[FedfenceError]) -> FedfenceError:
 
 
 class Revoker(ABC):
-    def __init__(self, client: Client, store: StateStore, schedule_file: ScheduleFile) -> None:
+    def __init__(self, client: Client, path: Path, store: StateStore, schedule_file: ScheduleFile) -> None:
         self.client, self.store, self.schedule_file = client, store, schedule_file
         # The nonces of the revocations whose own calls are sending them.
         self._active_nonces: set[bytes] = set()
         # A revocation that precedes any session also needs the stored server list and revoked nodes.
+        client.add_server_list_file(Path(f"{path}.servers"))
         with suppress(AttributeError, KeyError, ValueError):
             client.directory.restore_servers(schedule_file.read_entries()["servers"])
 
@@ -51,9 +53,8 @@ class Revoker(ABC):
 
     def needs_resend(self) -> bool:
         """Return whether a revocation is pending, and its own call has ended or is in another process."""
-        return any(
-            request.nonce not in self._active_nonces for request in self.store.load_state().list_unsent_requests()
-        )
+        requests = self.store.load_state(skips_errors=True).list_unsent_requests()
+        return any(request.nonce not in self._active_nonces for request in requests)
 
     def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
         """Send the pending revocations of one study, or the whole outbox. Every session does the latter too.

@@ -2,11 +2,13 @@
 
 import hashlib
 import random
+import ssl
 import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedfence.expiry import ExpiryCheck
 from fedfence.files import write_file
 from fedfence.revoked_nodes import RevokedNodes
 
@@ -62,7 +64,8 @@ class ServerDirectory:
     ) -> None:
         self.revoked = revoked = revoked or RevokedNodes(b"", "", [])
         self._cluster_file_servers = servers = cluster_file_servers
-        self._cache_path = cache_path
+        self._cache_paths: list[Path] = []
+        self._expiry_check = ExpiryCheck()
         # The first entry of a stored list identifies the cluster file. Earlier releases wrote none.
         self._source = f"{_SOURCE_PREFIX}{cluster_id.hex()} {_compute_tag(_encode_list(servers, revoked))},"
         # It was stored with another cluster file, and adds fallbacks until the client learns a list.
@@ -71,13 +74,33 @@ class ServerDirectory:
         self.predecessor_servers: list[Server] = []
         # One attribute, so that threads see a list together with its tag.
         self._current = servers, _compute_tag(_encode_list(servers, revoked))
-        self._is_outage_new = self._has_response = False
+        self._is_outage_new = self._has_response = self._has_response_list = self._has_cached_list = False
         self._discovery_time = 0.0
         if cache_path:
-            with suppress(OSError, ValueError):
-                self.restore_servers(cached := cache_path.read_text())
-                if not cached.startswith(_SOURCE_PREFIX):
-                    self._write_cache()
+            self.add_cache_file(cache_path)
+
+    def add_cache_file(self, path: Path) -> None:
+        """Restore the list at `path`, and keep each later one there. Every call updates it, so no other replaces it."""
+        cached = ""
+        with suppress(OSError, ValueError):
+            self.restore_servers(cached := path.read_text())
+        self._has_cached_list |= bool(_parse_servers(cached)) and not self._superseded_list
+        self._cache_paths.append(path)
+        lacks_source = cached and not cached.startswith(_SOURCE_PREFIX)
+        if (self._has_response_list or lacks_source) and cached != self.encode_servers():
+            self._write_cache([path])
+
+    def check_peer(self, tls_socket: ssl.SSLSocket, role: str) -> None:
+        """Raise ssl.SSLError if the certificate of a verified server is revoked or has expired."""
+        self.revoked.check_peer(tls_socket)
+        voter_count = sum(server.role == "ledger" and not server.is_gateway for server in self._current[0])
+        try:
+            self._expiry_check.check_peer(tls_socket, role, voter_count)
+        except ssl.SSLError:
+            if role == "aggregator":
+                # Only the replicas can show that the clock is ahead.
+                self._is_outage_new, self._discovery_time = False, 0.0
+            raise
 
     def get_tag(self) -> str:
         return self._current[1]
@@ -97,10 +120,11 @@ class ServerDirectory:
         self.revoked.learn_revocations(encoded)
         if not self._has_response and (servers := _parse_servers(encoded)):
             # A call may end before it has tried every server, so those of a new cluster file come first.
-            if encoded.startswith(_SOURCE_PREFIX) and not encoded.startswith(self._source):
-                self._superseded_list = encoded
-            else:
-                self._current, self._superseded_list = (servers, _compute_tag(_encode_list(servers, self.revoked))), ""
+            is_superseded = encoded.startswith(_SOURCE_PREFIX) and not encoded.startswith(self._source)
+            if not self._has_cached_list:
+                self._superseded_list = encoded if is_superseded else ""
+                if not is_superseded:
+                    self._current = servers, _compute_tag(_encode_list(servers, self.revoked))
             self._is_outage_new = delays_discovery
 
     def map_sites(self) -> dict[str, str]:
@@ -136,13 +160,13 @@ class ServerDirectory:
             self._current, self.predecessor_servers = (servers, _compute_tag(encoded)), []
         elif not has_new_revocation:
             return
-        self._superseded_list = ""
-        self._write_cache()
+        self._superseded_list, self._has_response_list = "", True
+        self._write_cache(self._cache_paths)
 
-    def _write_cache(self) -> None:
-        if self._cache_path:
+    def _write_cache(self, paths: list[Path]) -> None:
+        for path in paths:
             with suppress(OSError):
-                write_file(self._cache_path, self.encode_servers().encode())
+                write_file(path, self.encode_servers().encode())
 
     def is_discovery_due(self) -> bool:
         """Return True at once if no aggregator has ever answered, and otherwise after a random delay."""

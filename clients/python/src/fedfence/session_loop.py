@@ -4,9 +4,9 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from copy import deepcopy
 from dataclasses import dataclass, field
 from functools import partial
@@ -151,7 +151,10 @@ class SessionLoop:
         return self._outcome
 
     def _awaits_grants(self) -> bool:
-        return self._is_group or self._patient.get_mandate(self._served.study_id) is None
+        # _adopt_mandates reports the error, after the session has begun to send pending revocations.
+        with suppress(NoMandateError), report_unreadable_mandates():
+            return self._is_group or self._patient.get_mandate(self._served.study_id) is None
+        return False
 
     def _create_schedule(self) -> Schedule:
         schedule, read_time = Schedule(), time.monotonic()
@@ -179,10 +182,10 @@ class SessionLoop:
             # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.
             if self._background_read and not self._background_read.exception():
                 self._read_due_mandates(end_time)
-        except NoMandateError:
-            # The program may exit after this error, whose cause may be a revocation that is not yet sent.
+        except Exception as error:
+            # The program may exit after an error, and each later session may end with the same.
             self._wait_for_revocation(end_time)
-            if end_time < math.inf or not ends_when_idle:
+            if isinstance(error, NoMandateError) and (end_time < math.inf or not ends_when_idle):
                 self._retry_final_revocations(end_time)
             raise
         finally:
@@ -214,8 +217,7 @@ class SessionLoop:
     def _run_step(self, end_time: float, ends_when_idle: bool) -> bool:
         """Do the most urgent work, or wait. Return whether the session continues."""
         session = self._session
-        with report_unreadable_mandates():
-            self._resend_revocations()
+        self._resend_revocations()
         self._save_schedule()
         if session.results:
             result = session.results.popleft()
@@ -274,6 +276,22 @@ class SessionLoop:
             self._revocation, self._revocation_time = None, now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
         elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
             self._revocation = start_thread(self._patient.resend_revocations)
+
+    @contextmanager
+    def _resend_revocations_in_background(self) -> Iterator[None]:
+        """The turn of a single participant occupies the loop's thread, for as long as the app's code runs."""
+        has_ended = threading.Event()
+
+        def poll_revocations() -> None:
+            while not has_ended.wait(POLL_SECONDS):
+                self._resend_revocations()
+
+        poller = start_thread(poll_revocations)
+        try:
+            yield
+        finally:
+            has_ended.set()
+            wait([poller])
 
     def _read_due_mandates(self, deadline: float) -> None:
         """Check-ins continue under the stored mandates meanwhile, because an aggregator refuses one that has ended."""
@@ -425,7 +443,8 @@ class SessionLoop:
         if self._is_group:
             self._turns[start_thread(compute_contribution)] = turn
         else:
-            self._finish_turn(turn, compute_contribution)
+            with self._resend_revocations_in_background():
+                self._finish_turn(turn, compute_contribution)
 
     def _finish_turn(self, turn: _Turn, get_contribution: Callable[[], Contribution]) -> None:
         study_id, selection, contribution = turn.mandate.grant.study_id, turn.selection, None
