@@ -100,6 +100,13 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 	}
 	// A response that fails verification leaves the device without mandates.
 	listed, err := l.verifyMandates(response)
+	// A restored cluster lists a revoked mandate until the revocation has been sent again.
+	requests := l.Patient.GetState().RevocationRequests
+	listed.Studies = slices.DeleteFunc(listed.Studies, func(known StudyConsent) bool {
+		return slices.ContainsFunc(requests, func(request RevocationRequest) bool {
+			return l.hasEndedMandate(request, known.Grant, known.Position, listed.findStudyName(known.Study))
+		})
+	})
 	l.Patient.applyUpdate(func(state *PatientState) {
 		previous := state.Studies
 		state.Studies, state.Terms = slices.Clone(listed.Studies), slices.Clone(listed.Terms)
@@ -114,6 +121,11 @@ func (l *LinkedPatient) fetchMandates(ctx context.Context, options []CallOption)
 		}
 	})
 	return response, err
+}
+
+func (l *LinkedPatient) hasEndedMandate(request RevocationRequest, write *fedfencev1.SignedPayload, position uint64, studyName string) bool {
+	grant, isGrant := parseStoredWrite(write).(*protocol.Grant)
+	return isGrant && request.hasEndedGrant(grant, position, studyName, l.Patient.client.Cluster())
 }
 
 // RevokeMandates ends the mandates that name the device, for one study or for protocol.AllStudies, and returns their
@@ -167,7 +179,7 @@ func (l *LinkedPatient) isStoredAsPending(request RevocationRequest) bool {
 }
 
 // sendRevocations also ends the mandates of which the device learns only from the ledger, except
-// those that were granted after one of the request's receipts. It records the answers in memory.
+// those that were granted after one of the request's receipts, or after its answer before a restore. It records the answers in memory.
 func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationRequest, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
 	if err := l.Patient.lookUpStudy(ctx, &request, options); err != nil {
 		if GetRejection(err) != nil {
@@ -178,8 +190,12 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 	var rejectionErr error
 	nonce, positionLimit := request.Nonce, uint64(math.MaxUint64)
 	for unsent := request.Mandates; ; {
-		for _, mandate := range unsent {
-			switch receipt, err := l.sendRevocation(ctx, nonce, mandate, options); {
+		writes, err := l.signRevocations(&request, unsent)
+		if err != nil {
+			return receipts, err
+		}
+		for i, mandate := range unsent {
+			switch receipt, err := l.sendRevocation(ctx, writes[i], mandate, options); {
 			case err == nil:
 				receipts, positionLimit = append(receipts, receipt), min(positionLimit, receipt.GetPosition())
 			case GetRejection(err) == nil:
@@ -201,7 +217,8 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 		}
 		var active []RevokedMandate
 		for _, listed := range response.GetMandates() {
-			if listed.GetPosition() < positionLimit {
+			isCovered := request.isPending() || l.hasEndedMandate(request, listed.GetGrant(), listed.GetPosition(), listed.GetStudyName())
+			if isCovered && listed.GetPosition() < positionLimit {
 				active = appendRevokedMandate(active, request.Study, listed.GetGrant(), listed.GetPosition())
 			}
 		}
@@ -221,14 +238,34 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 	}
 }
 
-func (l *LinkedPatient) sendRevocation(ctx context.Context, nonce protocol.ID, mandate RevokedMandate, options []CallOption) (*fedfencev1.Receipt, error) {
-	revocation := &protocol.Revocation{Header: l.Patient.newHeader(), Study: mandate.Study, GrantPosition: mandate.Position}
-	revocation.Nonce, revocation.KeyGeneration = nonce, mandate.KeyGeneration
-	write, err := Sign(revocation, l.deviceKey)
-	if err != nil {
-		return nil, err
+// signRevocations returns the write for each of mandates. It takes those that request has, and adds the others to it.
+func (l *LinkedPatient) signRevocations(request *RevocationRequest, mandates []RevokedMandate) (writes []*fedfencev1.SignedPayload, err error) {
+	signedCount := len(request.SignedWrites)
+	for _, mandate := range mandates {
+		index := slices.IndexFunc(request.SignedWrites, func(write *fedfencev1.SignedPayload) bool {
+			signed, ok := parseStoredWrite(write).(*protocol.Revocation)
+			return ok && signed.GrantPosition == mandate.Position
+		})
+		if index >= 0 {
+			writes = append(writes, request.SignedWrites[index])
+			continue
+		}
+		revocation := &protocol.Revocation{Header: l.Patient.newHeader(), Study: mandate.Study, GrantPosition: mandate.Position}
+		revocation.Nonce, revocation.KeyGeneration = request.Nonce, mandate.KeyGeneration
+		write, err := Sign(revocation, l.deviceKey)
+		if err != nil {
+			return nil, err
+		}
+		write.SignerKey = l.deviceKey.PublicKey()
+		writes, request.SignedWrites = append(writes, write), append(slices.Clip(request.SignedWrites), write)
 	}
-	write.SignerKey = l.deviceKey.PublicKey()
+	if len(request.SignedWrites) > signedCount && request.isPending() {
+		l.Patient.applyRequest(*request)
+	}
+	return writes, nil
+}
+
+func (l *LinkedPatient) sendRevocation(ctx context.Context, write *fedfencev1.SignedPayload, mandate RevokedMandate, options []CallOption) (*fedfencev1.Receipt, error) {
 	receipt, err := l.Patient.commitWrite(ctx, write, options)
 	if err == nil {
 		l.Patient.applyUpdate(func(state *PatientState) { state.recordRevocation(mandate.Study, receipt.GetPosition()) })

@@ -1,8 +1,14 @@
 package client_test
 
 import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,4 +155,56 @@ func TestPatientStoresTheServerListWithoutASession(t *testing.T) {
 	mustSucceed(patient.Revoke(t.Context(), mockStudy))
 	restarted, _ := openPatient()
 	require.Equal(t, list.Aggregators, restarted.ListServers().Aggregators)
+}
+
+func TestLinkedDeviceResendsAnAcknowledgedRevocationAfterARestore(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	for _, study := range []uint32{1, 2, 3} {
+		p.joinStudy(study)
+	}
+	var positions map[uint32]uint64
+	p.mock.runLocked(func() { positions = maps.Clone(p.mock.positions) })
+	linked, _ := p.startProcess(nil)
+	for _, study := range []uint32{2, 3} {
+		require.Len(t, mustSucceed(linked.RevokeMandates(t.Context(), study)), 1)
+	}
+
+	// The successor's log lacks both revocations, and the patient then grants study 3 again.
+	successor := *p.mock.cluster
+	successor.ID, successor.PreviousIDs, successor.LogComplete = protocol.NewID(), []protocol.ClusterID{successor.ID}, true
+	p.mock.cluster = &successor
+	p.mock.runLocked(func() { p.mock.positions = positions })
+	p.portal = mustSucceed(p.mock.newClient(t, client.Options{}).RestorePatient(p.pairing.Patient, p.patientKey, p.portal.GetState()))
+	p.joinStudy(3)
+	linked, _ = p.startProcess(nil)
+	require.Len(t, mustSucceed(linked.SyncMandates(t.Context())), 2)
+	require.False(t, slices.ContainsFunc(linked.Patient.ListMandates(), func(mandate client.Mandate) bool { return mandate.Grant.Study == 2 }))
+	require.NoError(t, linked.Patient.ResendRevocations(t.Context()))
+	require.False(t, linked.Patient.GetState().IsRevocationPending(protocol.AllStudies))
+	require.Len(t, mustSucceed(p.listMandates(t.Context(), nil)).GetMandates(), 2)
+	require.Len(t, mustSucceed(linked.SyncMandates(t.Context())), 2)
+}
+
+func TestPendingRevocationKeepsTheSignatureOfALostDeviceKey(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	linked, _ := p.startProcess(nil)
+	mustSucceed(linked.SyncMandates(t.Context()))
+	p.revokeOffline(1)
+	path, lostKey := p.getStatePath(), p.deviceKey.PublicKey()
+	p.deviceKey = generateKey(t)
+	linked, _ = p.startProcess(nil)
+	linked.Patient.PersistAt(path)
+	serveRequest, hasLostKey := *p.mock.middleware.Load(), new(atomic.Bool)
+	p.mock.setMiddleware(func(server string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		hasLostKey.CompareAndSwap(false, bytes.Contains(body, lostKey))
+		serveRequest(server, writer, request, next)
+	})
+	require.NoError(t, linked.Patient.ResendRevocations(t.Context()))
+	require.True(t, hasLostKey.Load())
+	p.requireNoMandates()
 }

@@ -149,6 +149,10 @@ func (p *Patient) lookUpStudy(ctx context.Context, request *RevocationRequest, o
 // recordAnswer takes a nil receipt for a rejection, after which training stays stopped, and for the finished request of a linked device.
 func (p *Patient) recordAnswer(request RevocationRequest, receipt *fedfencev1.Receipt) {
 	answer := &RevocationAnswer{Cluster: request.Cluster, Position: receipt.GetPosition()}
+	if request.SignedWrites = nil; p.linked != nil && request.isPending() && len(request.Mandates) > 0 {
+		last := slices.MaxFunc(request.Mandates, func(a, b RevokedMandate) int { return cmp.Compare(a.Position, b.Position) })
+		request.LastEndedGrant = &RevocationAnswer{Cluster: request.Cluster, Position: last.Position}
+	}
 	request.bindCluster(p.client.Cluster().ID)
 	if receipt == nil && request.isPending() && p.linked == nil && request.DeviceKey == nil {
 		if state := p.GetState(); !request.needsLookup() || state.StudyIDs[request.StudyName] != 0 {

@@ -23,6 +23,10 @@ type RevocationRequest struct {
 	DeviceKey []byte `json:"device_key,omitempty"`
 	// Mandates are those that a linked device has found for the request, or that a rejected request stopped.
 	Mandates []RevokedMandate `json:"mandates,omitempty"`
+	// SignedWrites are a linked device's revocations of Mandates while they have no answer. They outlast a loss of its key.
+	SignedWrites []*fedfencev1.SignedPayload `json:"signed_writes,omitempty"`
+	// LastEndedGrant is the latest of the Mandates that a linked device has ended. A restored cluster must end those up to it again.
+	LastEndedGrant *RevocationAnswer `json:"last_ended_grant,omitempty"`
 	// Answer is nil while the request is pending.
 	Answer *RevocationAnswer `json:"answer,omitempty"`
 	// IsDeferred marks a removal that a ledger below cluster version 4 has answered. It is sent with each later grant or revocation.
@@ -57,7 +61,15 @@ func (r RevocationRequest) isPending() bool { return r.Answer == nil }
 
 // needsSending is also true of a request that only a replaced cluster has acknowledged.
 func (r RevocationRequest) needsSending() bool {
-	return r.isPending() || r.Answer.Position > 0 && r.Answer.Cluster != r.Cluster
+	return r.isPending() || (r.Answer.Position > 0 || r.LastEndedGrant != nil) && r.Answer.Cluster != r.Cluster
+}
+
+// hasEndedGrant reports whether an answered request of a linked device follows the grant at position, which a restore may have revived.
+// A restore keeps the positions and study IDs of the grants that it replays, and a later grant signs a later cluster ID.
+func (r RevocationRequest) hasEndedGrant(grant *protocol.Grant, position uint64, studyName string, current *protocol.Cluster) bool {
+	last, lineage := r.LastEndedGrant, append(slices.Clip(current.PreviousIDs), current.ID)
+	return last != nil && position <= last.Position && slices.Index(lineage, grant.Cluster) <= slices.Index(lineage, last.Cluster) &&
+		r.mayEndMandate(grant.Study, studyName, nil)
 }
 
 // mayEndMandate returns true in doubt: for a request with only a name, if name is unknown.
@@ -104,10 +116,10 @@ func (s PatientState) listDeferredRemovals() []RevocationRequest {
 	return slices.DeleteFunc(slices.Clone(s.RevocationRequests), func(request RevocationRequest) bool { return !request.IsDeferred })
 }
 
-// isAnswered reports whether the outbox has an answer to the request with nonce.
+// isAnswered reports whether the outbox has the current cluster's answer to the request with nonce.
 func (s PatientState) isAnswered(nonce protocol.ID) bool {
 	index := findRequest(s.RevocationRequests, nonce)
-	return index >= 0 && !s.RevocationRequests[index].isPending()
+	return index >= 0 && !s.RevocationRequests[index].needsSending()
 }
 
 func findRequest(requests []RevocationRequest, nonce protocol.ID) int {
@@ -193,7 +205,7 @@ func (s *PatientState) bindRevocations(cluster protocol.ClusterID) {
 
 func (r *RevocationRequest) bindCluster(cluster protocol.ClusterID) {
 	if r.Cluster != cluster {
-		if r.Cluster, r.Mandates = cluster, nil; r.StudyName != "" {
+		if r.Cluster, r.Mandates, r.SignedWrites = cluster, nil, nil; r.StudyName != "" {
 			r.Study = 0
 		}
 	}

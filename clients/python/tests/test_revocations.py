@@ -5,6 +5,7 @@ import ssl
 import threading
 import time
 from contextlib import closing
+from dataclasses import replace
 from datetime import timedelta
 from pathlib import Path
 
@@ -30,6 +31,7 @@ from fedfence.encoding import decode_base64, encode_base64
 from fedfence.expiry import NO_CHECK_TIME_FLAG
 from fedfence.files import lock_file
 from fedfence.keys import PrivateKey, compute_fingerprint
+from fedfence.revocations import Answer
 
 
 def revoke_offline(patient, study):
@@ -382,3 +384,33 @@ def test_expired_certificate_of_a_minority_is_refused(cluster, monkeypatch):
             connect_server(group, server)
     for group, server in [(client.ledgers, second), *aggregators]:
         connect_server(group, server)
+
+
+def test_pending_revocation_outlasts_the_device_key(cluster, study, patient, linked):
+    linked.sync_mandates()
+    with expect_lost_message(linked.client, is_delivered=False):
+        linked.revoke_mandates(study)
+    pairing_code = json.loads(linked.path.read_text())["pairing_code"]
+    linked.path.unlink()
+    prepare_device_file(linked.path, pairing_code=pairing_code)
+    assert len(LinkedPatient(cluster.build_client(), linked.path).resend_revocations()) == 1
+    assert list_states(patient) == ["revoked"]
+
+
+@pytest.mark.parametrize("is_later_grant", [False, True])
+def test_linked_device_resends_what_only_a_predecessor_has_answered(cluster, study, patient, linked, is_later_grant):
+    (mandate,) = linked.sync_mandates()
+    linked.revoke_mandates(study)
+    (request,) = LinkedPatient(cluster.build_client(), linked.path).store.load_state().requests.values()
+    assert request.last_ended_grant == Answer(linked.client.cluster_id, mandate.position)
+
+    # The new mandate stands for the one that a restore has revived.
+    patient.revoke_consent(study)
+    position = patient.grant_consent(study, device_keys=[linked.device_key.public_key]).position
+    last_ended = request.last_ended_grant if is_later_grant else replace(request.last_ended_grant, position=position)
+    linked.store.apply_request(replace(request, mandates=(), answer=Answer(bytes(16), 0), last_ended_grant=last_ended))
+    assert len(linked.sync_mandates()) == is_later_grant
+    assert linked.has_pending_revocations()
+    linked.resend_revocations()
+    assert not linked.has_pending_revocations()
+    assert list_states(patient) == ["revoked", "active" if is_later_grant else "revoked"]

@@ -43,6 +43,16 @@ func GetClusterDirectory(cmd *cobra.Command) string {
 
 // LoadCluster returns the cluster file, with any later statement that a command of this user has received.
 func LoadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
+	description, err := ReadClusterFile(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return client.ApplyStoredStatement(description, ""), nil
+}
+
+// ReadClusterFile is LoadCluster without the stored statement. A patient's client applies that itself,
+// and keeps the file's addresses as fallbacks, at which a later successor may serve.
+func ReadClusterFile(cmd *cobra.Command) (*protocol.Cluster, error) {
 	path := provision.GetClusterPath(GetClusterDirectory(cmd))
 	description, err := protocol.LoadCluster(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,10 +61,7 @@ func LoadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
 	if errors.Is(err, syscall.ENOTDIR) {
 		return nil, fmt.Errorf("--cluster is %s, expected the directory that contains cluster.json", GetClusterDirectory(cmd))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return client.ApplyStoredStatement(description, ""), nil
+	return description, err
 }
 
 // AddCredentialFlag defines --credential on cmd and its subcommands.

@@ -50,7 +50,11 @@ func FetchWithClient[Result any](cmd *cobra.Command, role pki.Role, fetch func(c
 
 // RunWithCredential is runWithClient with the credential at credentialPath, or with none if that is empty.
 func RunWithCredential(cmd *cobra.Command, credentialPath string, run func(context.Context, *client.Client) error) error {
-	description, err := LoadCluster(cmd)
+	loadDescription := LoadCluster
+	if credentialPath == "" {
+		loadDescription = ReadClusterFile
+	}
+	description, err := loadDescription(cmd)
 	if err != nil {
 		return err
 	}

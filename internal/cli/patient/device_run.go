@@ -57,7 +57,7 @@ func runLinkedDevice(cmd *cobra.Command, path string, options deviceRunOptions) 
 	if err != nil {
 		return err
 	}
-	description, err := command.LoadCluster(cmd)
+	description, err := command.ReadClusterFile(cmd)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, 
 from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
 from fedfence.mandates_file import MandatesFile
 from fedfence.receipt import Receipt, send_write
-from fedfence.revocations import RevocationDirectory, RevocationRequest, RevokedMandate
+from fedfence.revocations import Answer, RevocationDirectory, RevocationRequest, RevokedMandate
 from fedfence.revoker import Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile, list_device_mandates
@@ -158,32 +158,58 @@ class LinkedPatient(Revoker):
         request = self._look_up_study(request)
         receipts, errors, unsent = [], [], request.mandates
         while True:
-            for mandate in unsent:
+            request, writes = self._sign_revocations(request, unsent)
+            for mandate, write in zip(unsent, writes, strict=True):
                 try:
-                    receipts.append(self._send_revocation(request.nonce, mandate))
+                    receipts.append(self._send_revocation(write, mandate))
                 except RejectionError as error:
                     # Usually the mandate has ended. The next list has the one that superseded it, if any.
                     errors.append(error)
             position_limit = min((receipt.position for receipt in receipts), default=math.inf)
             # A revocation needs no trust in the list, so an outdated pairing does not prevent it.
-            listed = self._fetch_mandates()[0].list_revoked_mandates(request.study_id)
+            listed_state = self._fetch_mandates()[0]
+            listed = [
+                mandate
+                for mandate in listed_state.list_revoked_mandates(request.study_id)
+                if not request.answer or self._has_ended_mandate(request, listed_state, mandate.study)
+            ]
             if request.cluster_id != self.client.cluster_id:
                 return receipts + self._commit_request(request.bind_cluster(self.client.cluster_id))
             if not (active := [mandate for mandate in listed if mandate.position < position_limit]):
                 break
-            if self.store.load_state(skips_errors=True).requests.get(request.nonce, request).answer:
+            if not self.store.load_state(skips_errors=True).requests.get(request.nonce, request).needs_sending():
                 # Another call has finished it, and the list may have a mandate that the patient granted after that.
                 return receipts
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
                 raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
             self.store.apply_request(request := replace(request, mandates=request.mandates + unsent))
-        self._record_success(request, 0)
+        if not request.answer and request.mandates:
+            last_position = max(mandate.position for mandate in request.mandates)
+            request = replace(request, last_ended_grant=Answer(request.cluster_id, last_position))
+        self._record_success(replace(request, signed_writes=()), 0)
         return receipts
 
-    def _send_revocation(self, nonce: bytes, mandate: RevokedMandate) -> Receipt:
-        header = Header(self.client.cluster_id, self.id, mandate.key_generation, nonce)
-        payload = encode_device_revocation(header, mandate.study, mandate.position)
-        receipt = send_write(self.client, SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False))
+    def _has_ended_mandate(self, request: RevocationRequest, listed: ConsentState, study_id: int) -> bool:
+        known, name = listed.studies[study_id], listed.find_study_name(study_id)
+        grant, cluster_ids = known.grant and known.grant.parse_write(), self.client.list_cluster_ids()
+        return isinstance(grant, Grant) and request.has_ended_grant(grant, known.position, name, cluster_ids)
+
+    def _sign_revocations(
+        self, request: RevocationRequest, mandates: tuple[RevokedMandate, ...]
+    ) -> tuple[RevocationRequest, list[SignedPayload]]:
+        """Return `request` with a write for each of `mandates`, and those writes. It takes the ones that it has."""
+        stored, writes = {write.payload: write for write in request.signed_writes}, []
+        for mandate in mandates:
+            header = Header(self.client.cluster_id, self.id, mandate.key_generation, request.nonce)
+            if (payload := encode_device_revocation(header, mandate.study, mandate.position)) not in stored:
+                stored[payload] = SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False)
+            writes.append(stored[payload])
+        if len(stored) > len(request.signed_writes) and not request.answer:
+            self.store.apply_request(request := replace(request, signed_writes=tuple(stored.values())))
+        return request, writes
+
+    def _send_revocation(self, write: SignedPayload, mandate: RevokedMandate) -> Receipt:
+        receipt = send_write(self.client, write)
         self.store.apply_update(lambda state: state.record_revocation(mandate.study, receipt.position))
         return receipt
 
@@ -233,6 +259,11 @@ class LinkedPatient(Revoker):
                 if self.store.load_state(skips_errors=True).studies:
                     self.store.apply_update(replace_mandates)
                 return unverified, error
+            # A restored cluster lists a revoked mandate until the revocation has been sent again.
+            requests = self.store.load_state(skips_errors=True).requests.values()
+            for study_id in list(verified.studies):
+                if any(self._has_ended_mandate(request, verified, study_id) for request in requests):
+                    del verified.studies[study_id]
             self.store.apply_update(replace_mandates)
         return unverified, None
 

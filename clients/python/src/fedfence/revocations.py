@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 from fedfence.client import Client
-from fedfence.consent import ALL_STUDIES
+from fedfence.consent import ALL_STUDIES, Grant, SignedPayload
 from fedfence.encoding import ID_SIZE, JsonObject, decode_base64, decode_id, encode_base64
 from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.files import FORMAT_VERSION, read_json_file, sync_directory, write_file
@@ -35,6 +35,13 @@ class Answer:
     # That of the receipt. It is 0 after a rejection, and for a linked device.
     position: int
 
+    @classmethod
+    def parse_json(cls, message: JsonObject | None) -> "Answer | None":
+        return cls(decode_id(message["cluster_id"]), int(message["position"])) if message else None
+
+    def format_json(self) -> JsonObject:
+        return {"cluster_id": self.cluster_id.hex(), "position": self.position}
+
 
 @dataclass(frozen=True)
 class RevocationRequest:
@@ -60,6 +67,10 @@ class RevocationRequest:
     replaced_nonces: tuple[bytes, ...] = ()
     # A removal that a ledger below cluster version 4 has answered. It is sent with each later grant or revocation.
     is_deferred: bool = False
+    # A linked device's revocations of `mandates` while they have no answer. They outlast a loss of its key.
+    signed_writes: tuple[SignedPayload, ...] = ()
+    # The latest of the `mandates` that a linked device has ended. A restored cluster must end those up to it again.
+    last_ended_grant: Answer | None = None
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "RevocationRequest":
@@ -73,9 +84,11 @@ class RevocationRequest:
             int(message.get("key_generation", 0)),
             decode_base64(message.get("device_key", "")),
             tuple(RevokedMandate(**mandate) for mandate in message.get("mandates", [])),
-            Answer(decode_id(answer["cluster_id"]), int(answer["position"])) if answer else None,
+            Answer.parse_json(answer),
             tuple(map(decode_id, message.get("replaced_nonces", []))),
             bool(message.get("is_deferred")),
+            tuple(map(SignedPayload.parse_json, message.get("signed_writes", []))),
+            Answer.parse_json(message.get("last_ended_grant")),
         )
 
     def format_json(self) -> JsonObject:
@@ -84,9 +97,11 @@ class RevocationRequest:
             "key_generation": self.key_generation,
             "device_key": encode_base64(self.device_key),
             "mandates": [asdict(mandate) for mandate in self.mandates],
-            "answer": self.answer and {"cluster_id": self.answer.cluster_id.hex(), "position": self.answer.position},
+            "answer": self.answer and self.answer.format_json(),
             "replaced_nonces": [nonce.hex() for nonce in self.replaced_nonces],
             "is_deferred": self.is_deferred,
+            "signed_writes": [write.format_json() for write in self.signed_writes],
+            "last_ended_grant": self.last_ended_grant and self.last_ended_grant.format_json(),
         }
         required = {"nonce": self.nonce.hex(), "cluster_id": self.cluster_id.hex(), "study": self.study_id}
         return required | {key: value for key, value in optional.items() if value}
@@ -99,7 +114,20 @@ class RevocationRequest:
 
     def needs_sending(self) -> bool:
         """Return True also for a request that only a replaced cluster has acknowledged."""
-        return not self.answer or (self.answer.position > 0 and self.answer.cluster_id != self.cluster_id)
+        if not self.answer:
+            return True
+        return bool(self.answer.position or self.last_ended_grant) and self.answer.cluster_id != self.cluster_id
+
+    def has_ended_grant(self, grant: Grant, position: int, study_name: str, cluster_ids: list[bytes]) -> bool:
+        """Return whether an answered request of a linked device follows `grant`, which a restore may have revived.
+
+        A restore keeps the positions and study IDs of the grants that it replays, and a later grant signs a later ID.
+        """
+        last = self.last_ended_grant
+        if not last or last.cluster_id not in cluster_ids or position > last.position:
+            return False
+        is_earlier = grant.header.cluster_id in cluster_ids[: cluster_ids.index(last.cluster_id) + 1]
+        return is_earlier and self.may_end_mandate(grant.study_id, study_name, ())
 
     def may_end_mandate(self, study_id: int, name: str, device_keys: tuple[bytes, ...]) -> bool:
         """Return True in doubt: for a request with only a name, if `name` is empty."""
@@ -113,7 +141,8 @@ class RevocationRequest:
         """A request from before a restore finds its study by name, because a restore reuses study IDs."""
         if cluster_id == self.cluster_id:
             return self
-        return replace(self, cluster_id=cluster_id, study_id=0 if self.study_name else self.study_id, mandates=())
+        study_id = 0 if self.study_name else self.study_id
+        return replace(self, cluster_id=cluster_id, study_id=study_id, mandates=(), signed_writes=())
 
 
 class RevocationDirectory:
