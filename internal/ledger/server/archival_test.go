@@ -50,10 +50,14 @@ func startArchivedCluster(t *testing.T) *archivedCluster {
 }
 
 func startClusterWithArchiveTimeout(t *testing.T, timeout time.Duration) *archivedCluster {
+	return startClusterWithArchive(t, timeout, (*testCluster).createStudy)
+}
+
+func startClusterWithArchive(t *testing.T, timeout time.Duration, createStudy func(*testCluster)) *archivedCluster {
 	t.Parallel()
 	bucket := objectstoretest.StartMockBucket(t)
 	c := &archivedCluster{bucket: bucket, testCluster: startCluster(t), archiveTimeout: timeout}
-	c.createStudy()
+	createStudy(c.testCluster)
 	c.patient = c.addParticipant()
 	location := objectstore.Location{Settings: bucket.Settings}
 	require.NoError(t, provision.ConfigureArchive(c.Directory, location))

@@ -27,6 +27,7 @@ type task int
 const (
 	sessionTask task = iota
 	writeTask
+	modelTask
 	heartbeatTask
 	nodeTask
 	maintenanceTask
