@@ -54,11 +54,11 @@ groups:
           summary: "{{ $labels.instance }} cannot upload or check objects, and keeps their local copies."
 
       - alert: FedfenceReplicasDiverged
-        expr: fedfence_replica_diverged_members > 0
+        expr: fedfence_replica_diverged_members > 0 or fedfence_replica_diverged_ledgers > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Replicas hold different records. See "Diverged replicas" in docs/reference/recovery.md.
+          summary: Replicas hold or held different records. See "Diverged replicas" in docs/reference/recovery.md.
 
       - alert: FedfenceClockUnconfirmed
         expr: fedfence_replica_clock_confirmed == 0 and fedfence_replica_leader == 1

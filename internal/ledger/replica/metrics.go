@@ -37,6 +37,7 @@ func newMetrics(r *Replica) (*metrics, error) {
 		newGauge("position", "Position of the last applied record.", func(s *v1.ReplicaStatus) float64 { return float64(s.Position) }),
 		newGauge("cluster_version", "Committed cluster version.", func(s *v1.ReplicaStatus) float64 { return float64(s.ClusterVersion) }),
 		newGauge("diverged_members", "Reachable members whose Merkle root differs from this replica's.", func(s *v1.ReplicaStatus) float64 { return float64(len(s.DivergedMembers)) }),
+		newGauge("diverged_ledgers", "Ledgers in the quarantine that differed from the majority's.", func(*v1.ReplicaStatus) float64 { return float64(r.storage.CountDivergedLedgers()) }),
 		newGauge("serving", "1 if recovery is complete.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Serving) }),
 		newGauge("leader", "1 if this replica leads.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Leader == s.Member.Name) }),
 		newGauge("time_ahead_seconds", "How far ledger time is ahead of the confirmed clock.", func(s *v1.ReplicaStatus) float64 { return float64(s.TimeAheadMs) / 1000 }),

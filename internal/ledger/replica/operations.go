@@ -58,3 +58,13 @@ func (r *Replica) CheckMajorityDiskSpace() error {
 	}
 	return nil
 }
+
+// ObserveArchiveEnd calls that method of core.Core.
+func (r *Replica) ObserveArchiveEnd(position uint64) {
+	r.stepCore(func() { r.core.ObserveArchiveEnd(position) })
+}
+
+// DrainSavedRevocations calls that method of storage.Storage.
+func (r *Replica) DrainSavedRevocations(resubmit func([]*v1.Record) error) error {
+	return r.storage.DrainSavedRevocations(resubmit)
+}

@@ -67,6 +67,8 @@ type Config struct {
 	KnownMembersPath string
 	// DetectOtherMajority is that of storage.Options, given the addresses of other replicas.
 	DetectOtherMajority func(addresses []string) bool
+	// HasLogArchive makes a cold start without all replicas wait briefly for ObserveArchiveEnd.
+	HasLogArchive bool
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
 	// Dial opens a mutual TLS connection with ALPN to a replica.
@@ -189,6 +191,7 @@ func Start(config Config) (*Replica, error) {
 		KnownAppliedIndex:  known.AppliedIndex,
 		KnownIncarnation:   known.Incarnation,
 		LacksKnownMembers:  config.KnownMembersPath != "" && known.FormatVersion == 0,
+		HasLogArchive:      config.HasLogArchive,
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,

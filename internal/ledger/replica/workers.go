@@ -63,7 +63,7 @@ func (r *Replica) stepCore(input func()) {
 		r.workers.Go(func() { r.stepCore(query(r.ledger)) })
 	}
 	if output.Halt != nil {
-		r.haltReplica(r.storage.MarkDamaged(output.Halt))
+		r.haltReplica(r.storage.MarkDiverged(output.Halt))
 	}
 	for _, response := range output.Responses {
 		if waiter := r.waiters[response.Id]; waiter != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -104,6 +105,8 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 	maintenance.Go(func() { s.runMeter.RunUntilDone(draining, config.ReadClock) })
 	maintenance.Go(func() { s.recordContacts(draining) })
 	maintenance.Go(func() { s.deleteEndedStatuses(draining) })
+	maintenance.Go(func() { s.archiver.ReportArchiveEnd(draining) })
+	maintenance.Go(func() { s.resubmitSavedRevocations(draining) })
 	// The calls that finish during the drain wait for the archive.
 	archiving, stopArchiving := context.WithCancel(serving)
 	maintenance.Go(func() { s.archiver.RunUntilDone(archiving) })
@@ -133,8 +136,9 @@ func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vf
 }
 
 func startReplica(config *node.Config, fileSystem vfs.FS, isPromotable func() bool) (*replica.Replica, error) {
+	_, archiveErr := os.Stat(config.ArchivePath)
 	return replica.Start(replica.Config{
-		Cluster: config.Cluster.ID, PreviousClusters: config.Cluster.PreviousIDs, KnownMembersPath: config.KnownMembersPath, FS: fileSystem,
+		Cluster: config.Cluster.ID, PreviousClusters: config.Cluster.PreviousIDs, KnownMembersPath: config.KnownMembersPath, FS: fileSystem, HasLogArchive: archiveErr == nil,
 		Name: config.Name, Address: config.Address, Site: config.Site, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
 		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics, AdjustsCoreCount: config.AdjustsCoreCount,
 		DetectOtherMajority: func(addresses []string) bool { return detectOtherMajority(config, addresses) },

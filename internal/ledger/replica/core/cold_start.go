@@ -15,6 +15,8 @@ const (
 	evidenceDelay = 500 * time.Millisecond
 	// If the others are a majority, wait this long for them to elect a leader.
 	electionDelay = 2 * time.Second
+	// Without all replicas, wait this long after the start for the log archive to answer.
+	archiveTimeoutTicks = uint64(3 * time.Second / TickInterval)
 )
 
 // coldStart is the decision to join Raft although no leader has admitted this replica.
@@ -111,8 +113,18 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.blockingReason = "waiting for more replicas: the data directory of another replica is a copy"
 	case c.recovery.knownIndex > result.bestEntry.GetIndex() && !result.isComplete || c.recovery.knownPosition > result.maxPosition:
 		result.blockingReason = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
+	case !result.isComplete && c.recovery.archiveEnd != nil && *c.recovery.archiveEnd > result.maxPosition:
+		result.blockingReason = fmt.Sprintf("waiting for more replicas: the log archive has position %d, beyond every reachable log", *c.recovery.archiveEnd)
+	case !result.isComplete && c.recovery.archiveEnd == nil && c.config.HasLogArchive && c.tickCount < archiveTimeoutTicks:
+		result.blockingReason = "waiting briefly for the log archive or for more replicas"
 	case elapsed < evidenceDelay, !result.isComplete && result.activeVoterCount >= quorum && elapsed < electionDelay:
 		result.blockingReason = "waiting briefly for a leader or for more replicas"
+	}
+	if !result.isComplete && result.activeVoterCount < quorum && result.term > 1 {
+		// An absent replica may have later terms, which a rolled-back voter has forgotten. Raft would take the entries
+		// of a reused term for equal ones. Elections are rarer than seconds, so the Unix time exceeds those terms.
+		// Term 1 is that of a cluster that has never elected a leader.
+		result.term = max(result.term, uint64(max(c.wallTimeMs, 0)/1000))
 	}
 	return result.coldStart
 }

@@ -52,9 +52,11 @@ type Config struct {
 	KnownIncarnation uint64
 	// LacksKnownMembers is set if that source is missing, as in the directories of earlier releases.
 	LacksKnownMembers bool
-	Ledger            StateReader
-	Random            *rand.Rand
-	Logger            *slog.Logger
+	// HasLogArchive is set if the host will try to call ObserveArchiveEnd.
+	HasLogArchive bool
+	Ledger        StateReader
+	Random        *rand.Rand
+	Logger        *slog.Logger
 	// MaxClusterVersion is the highest cluster version that the ledger can apply.
 	MaxClusterVersion uint32
 	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
@@ -79,7 +81,7 @@ type Output struct {
 	Snapshots []SnapshotTask
 	// Queries may run concurrently with everything else.
 	Queries []Query
-	// Halt, unless nil, is why the host must stop the replica and mark its state as damaged.
+	// Halt, unless nil, is why the host must stop the replica and mark its state as diverged.
 	Halt error
 	// Deadline, if not 0, is a monotonic time at which the host calls TakeOutput again.
 	Deadline time.Duration

@@ -55,6 +55,8 @@ type recovery struct {
 
 	// The highest values that any peer or aggregator has reported.
 	knownIncarnation, knownIndex, knownPosition uint64
+	// archiveEnd is nil until the log archive has answered.
+	archiveEnd *uint64
 }
 
 func (c *Core) startProbing(reason string) {
@@ -101,6 +103,9 @@ func (c *Core) ObservePosition(position uint64) {
 		c.updateIdentity(func(identity *peerv1.Identity) { identity.ReportedPosition = position })
 	}
 }
+
+// ObserveArchiveEnd records that the log archive has the record at position. 0 means that it has none beyond the ledger.
+func (c *Core) ObserveArchiveEnd(position uint64) { c.recovery.archiveEnd = &position }
 
 func (c *Core) tickRecovery() {
 	r := &c.recovery

@@ -99,3 +99,21 @@ func TestPositionReportedByAggregatorSurvivesRestart(t *testing.T) {
 		s.checkHistory(s.Replicas...)
 	})
 }
+
+func TestColdStartWithoutAllReplicasReusesNoForgottenTerm(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		image := replicas[1].CopyDisk()
+		replicas[0].CrashProcess()
+		s.enrollPatients(replicas[2], 1)
+		forgottenTerm := replicas[2].GetStatus().GetTerm()
+		s.acknowledged, s.maxPosition = nil, 0
+		replicas[2].CrashProcess()
+		replicas[1].RestoreVolume(image)
+		s.RunFor(time.Second)
+		replicas[0].StartProcess()
+		replicas[1].StartProcess()
+		s.enrollPatients(replicas[0], 1)
+		require.Greater(t, replicas[0].GetStatus().GetTerm(), forgottenTerm)
+	})
+}

@@ -77,7 +77,7 @@ func (p *process) stepCore(input func()) {
 }
 
 func (p *process) haltProcess(cause error) {
-	r, err := p.replica, p.storage.RecordDamage(cause)
+	r, err := p.replica, p.storage.MarkDiverged(cause)
 	r.CrashProcess()
 	if r.OnHalt != nil {
 		r.OnHalt(err)

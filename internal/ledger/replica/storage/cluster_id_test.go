@@ -23,7 +23,8 @@ func newClusterOptions(disk *vfs.MemFS, clusterID protocol.ClusterID, previousID
 	return options
 }
 
-func commitCommands(t *testing.T, s *Storage, commands ...*v1.Command) {
+// appendCommands appends one entry to the log.
+func appendCommands(t *testing.T, s *Storage, isCommitted bool, commands ...*v1.Command) []*peerv1.LogEntry {
 	batch := new(peerv1.Batch)
 	for _, command := range commands {
 		data, err := proto.Marshal(command)
@@ -33,24 +34,34 @@ func commitCommands(t *testing.T, s *Storage, commands ...*v1.Command) {
 	data, err := proto.Marshal(batch)
 	require.NoError(t, err)
 	entries := []*peerv1.LogEntry{{Term: 1, Index: s.GetLedger().GetState().AppliedIndex + 1, Data: data}}
-	require.NoError(t, s.RunWriteTask(&core.WriteTask{Record: &peerv1.LogRecord{Entries: entries, HardState: &peerv1.HardState{Term: 1, Commit: entries[0].Index}}}))
-	results, err := s.RunApplyTask(&core.ApplyTask{Entries: entries})
+	record := &peerv1.LogRecord{Entries: entries}
+	if isCommitted {
+		record.HardState = &peerv1.HardState{Term: 1, Commit: entries[0].Index}
+	}
+	require.NoError(t, s.RunWriteTask(&core.WriteTask{Record: record}))
+	return entries
+}
+
+func commitCommands(t *testing.T, s *Storage, commands ...*v1.Command) {
+	results, err := s.RunApplyTask(&core.ApplyTask{Entries: appendCommands(t, s, true, commands...)})
 	require.NoError(t, err)
 	for _, result := range results[0] {
 		require.Nil(t, result.GetRejection())
 	}
 }
 
-// commitRevocation enrolls a patient, and commits that patient's revocation for options.Cluster.
-func commitRevocation(t *testing.T, s *Storage) {
+// enrollRevokingPatient returns the revocation of a new patient.
+func enrollRevokingPatient(t *testing.T, s *Storage) *v1.Command {
 	key, err := protocol.GenerateKey(protocol.Ed25519)
 	require.NoError(t, err)
 	header := protocol.Header{Cluster: s.options.Cluster, Nonce: protocol.NewID(), Patient: protocol.NewID(), KeyGeneration: 1}
+	commitCommands(t, s, &v1.Command{Actor: "registrar", Kind: &v1.Command_Enroll{Enroll: &v1.Enroll{PatientId: header.Patient[:], PublicKey: key.PublicKey()}}})
 	payload, err := (&protocol.Revocation{Header: header, Study: protocol.AllStudies}).Marshal()
 	require.NoError(t, err)
-	revocation := &v1.Command{Kind: &v1.Command_Revocation{Revocation: &v1.SignedPayload{Payload: payload, Signature: make([]byte, protocol.SignatureSize)}}}
-	commitCommands(t, s, &v1.Command{Actor: "registrar", Kind: &v1.Command_Enroll{Enroll: &v1.Enroll{PatientId: header.Patient[:], PublicKey: key.PublicKey()}}}, revocation)
+	return &v1.Command{Kind: &v1.Command_Revocation{Revocation: &v1.SignedPayload{Payload: payload, Signature: make([]byte, protocol.SignatureSize)}}}
 }
+
+func commitRevocation(t *testing.T, s *Storage) { commitCommands(t, s, enrollRevokingPatient(t, s)) }
 
 func openAtClusterVersion(t *testing.T, options Options, clusterVersion uint32) *Storage {
 	require.NoError(t, BootstrapMember(options, []*v1.Member{{Name: "ledger-0", Address: "host:1"}}, clusterVersion))

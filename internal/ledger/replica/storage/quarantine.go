@@ -19,6 +19,7 @@ import (
 const (
 	damageMarkerName      = "DAMAGED"
 	readFailureMarkerName = "UNREADABLE"
+	divergenceMarkerName  = "DIVERGED"
 )
 
 func isDamage(err error) bool {
@@ -52,11 +53,36 @@ func (s *Storage) MarkDamaged(cause error) error {
 	if statemachine.IsReadFailure(cause) {
 		name = readFailureMarkerName
 	}
+	return errors.Join(cause, s.createMarker(name))
+}
+
+// MarkDiverged is MarkDamaged for an intact ledger that differs from the majority's. The next Open first saves its revocations.
+func (s *Storage) MarkDiverged(cause error) error {
+	return errors.Join(s.createMarker(divergenceMarkerName), s.MarkDamaged(cause))
+}
+
+func (s *Storage) hasDivergenceMarker(directory string) bool {
+	_, err := s.options.FS.Stat(s.options.FS.PathJoin(directory, StateDirectoryName, divergenceMarkerName))
+	return err == nil
+}
+
+// CountDivergedLedgers returns the number of quarantined ledgers that differed from the majority's.
+func (s *Storage) CountDivergedLedgers() (count int) {
+	names, _ := s.options.FS.List(s.options.getPath(QuarantineDirectoryName)) // The directory is usually absent.
+	for _, name := range names {
+		if s.hasDivergenceMarker(s.options.getPath(QuarantineDirectoryName, name)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Storage) createMarker(name string) error {
 	file, err := s.options.FS.Create(s.options.getPath(StateDirectoryName, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Close(), durablevfs.SyncDirectory(s.options.FS, s.options.getPath(StateDirectoryName)))
 	}
-	return errors.Join(cause, err)
+	return err
 }
 
 func (s *Storage) checkReadFailureMarker() error {
@@ -71,7 +97,7 @@ func (s *Storage) checkReadFailureMarker() error {
 }
 
 func (s *Storage) checkDamageMarker() error {
-	if _, err := s.options.FS.Stat(s.options.getPath(StateDirectoryName, damageMarkerName)); err == nil {
+	if _, err := s.options.FS.Stat(s.options.getPath(StateDirectoryName, damageMarkerName)); err == nil || s.hasDivergenceMarker(s.options.Directory) {
 		return fmt.Errorf("%w: the previous run found it damaged", statemachine.ErrCorrupt)
 	}
 	return nil

@@ -124,6 +124,9 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	}
 	s := &Storage{options: options, lock: lock}
 	s.AdjustBallast()
+	if err := s.saveDivergedRevocations(); err != nil {
+		return nil, nil, errors.Join(err, s.Close())
+	}
 	content, err := s.loadContent()
 	if statemachine.IsReadFailure(err) {
 		if options.DetectOtherMajority != nil && !options.DetectOtherMajority() {
@@ -144,9 +147,16 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	return s, content, nil
 }
 
-func (s *Storage) loadContent() (content *raftlog.Content, err error) {
+func (s *Storage) loadContent() (*raftlog.Content, error) {
+	if err := cmp.Or(s.checkDamageMarker(), s.checkReadFailureMarker()); err != nil {
+		return nil, cmp.Or(s.checkStartSpace(), err)
+	}
+	return s.openData()
+}
+
+func (s *Storage) openData() (content *raftlog.Content, err error) {
 	options := s.options
-	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker(), s.checkReadFailureMarker()); err != nil {
+	if err := s.checkStartSpace(); err != nil {
 		return nil, err
 	}
 	if s.log, content, err = options.openLog(); err != nil {
@@ -173,7 +183,13 @@ func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	if err := s.removeTransfers(); err != nil {
 		return nil, err
 	}
-	return content, s.replayContent(content)
+	if err := s.replayContent(content); err != nil || !options.HasPeers {
+		return content, err
+	}
+	if err := s.saveUncommittedRevocations(content); err != nil {
+		options.Logger.Warn("saving the revocations of uncommitted entries failed", "error", err)
+	}
+	return content, nil
 }
 
 // checkLogContinues returns an error unless the log, or the snapshot that it names, continues a ledger with state.

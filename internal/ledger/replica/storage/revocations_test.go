@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+)
+
+// requireSavedCommands also checks that only a successful resubmission deletes them.
+func requireSavedCommands(t *testing.T, s *Storage, expected ...*v1.Command) {
+	require.ErrorIs(t, s.DrainSavedRevocations(func([]*v1.Record) error { return io.EOF }), io.EOF)
+	var actual []*v1.Record
+	for range 2 {
+		require.NoError(t, s.DrainSavedRevocations(func(records []*v1.Record) error {
+			actual = append(actual, records...)
+			return nil
+		}))
+	}
+	require.Len(t, actual, len(expected))
+	for index, command := range expected {
+		require.True(t, proto.Equal(command, actual[index].GetCommand()), "record %d is %v", index, actual[index])
+	}
+}
+
+func TestStartSavesTheRevocationsOfUncommittedEntries(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openBootstrapped(t, disk)
+	commitRevocation(t, s)
+	revocation := enrollRevokingPatient(t, s)
+	withoutExpiry := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: new(v1.RegistrarRevoke)}}
+	expiring := &v1.Command{Kind: withoutExpiry.Kind, Validity: &v1.Validity{ClusterVersion: statemachine.MaxClusterVersion, ExpiryMs: 1}}
+	appendCommands(t, s, false, revocation, withoutExpiry, expiring)
+	for range 2 {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		s = openStorage(t, disk)
+	}
+	requireSavedCommands(t, s, revocation, expiring)
+}
+
+func TestDivergedLedgerSavesItsRevocationsBeforeTheQuarantine(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := openWithRecords(t, newOptions(disk))
+	defer s.Close()
+	first := enrollRevokingPatient(t, s)
+	commitCommands(t, s, first)
+	for range scanPageLength {
+		enrollRevokingPatient(t, s)
+	}
+	last := enrollRevokingPatient(t, s)
+	commitCommands(t, s, last)
+	require.ErrorIs(t, s.MarkDiverged(statemachine.ErrCorrupt), statemachine.ErrCorrupt)
+
+	restarted := openStorage(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.Zero(t, restarted.GetLedger().GetState().Position)
+	require.Equal(t, 1, restarted.CountDivergedLedgers())
+	requireSavedCommands(t, restarted, first, last)
+}
