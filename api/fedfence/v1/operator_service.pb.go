@@ -65,6 +65,8 @@ type ReplicaStatus struct {
 	FilesUnchecked bool `protobuf:"varint,30,opt,name=files_unchecked,json=filesUnchecked,proto3" json:"files_unchecked,omitempty"`
 	// Only the reserve for consent writes is left on the disk, so the replica copies no model or segment.
 	DiskReserved bool `protobuf:"varint,31,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
+	// The Raft log or the database has a damaged file. The replica rejoins empty once the other voters are a majority.
+	DataDamaged bool `protobuf:"varint,32,opt,name=data_damaged,json=dataDamaged,proto3" json:"data_damaged,omitempty"`
 	// That of the role's secret which the replica uses.
 	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
 	// That of the certificate which the replica uses, big-endian.
@@ -278,6 +280,13 @@ func (x *ReplicaStatus) GetFilesUnchecked() bool {
 func (x *ReplicaStatus) GetDiskReserved() bool {
 	if x != nil {
 		return x.DiskReserved
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetDataDamaged() bool {
+	if x != nil {
+		return x.DataDamaged
 	}
 	return false
 }
@@ -1342,7 +1351,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xb5\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xd8\n" +
 	"\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
@@ -1370,7 +1379,8 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x13accepted_loss_count\x18\x14 \x01(\x04R\x11acceptedLossCount\x120\n" +
 	"\x14object_store_failing\x18\x15 \x01(\bR\x12objectStoreFailing\x12'\n" +
 	"\x0ffiles_unchecked\x18\x1e \x01(\bR\x0efilesUnchecked\x12#\n" +
-	"\rdisk_reserved\x18\x1f \x01(\bR\fdiskReserved\x12+\n" +
+	"\rdisk_reserved\x18\x1f \x01(\bR\fdiskReserved\x12!\n" +
+	"\fdata_damaged\x18  \x01(\bR\vdataDamaged\x12+\n" +
 	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12:\n" +
 	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\x12>\n" +
 	"\vlog_archive\x18n \x01(\v2\x1d.fedfence.v1.LogArchiveStatusR\n" +

@@ -17,6 +17,8 @@ import (
 // describeMissingHistory returns "" if the replica has its copy of every model and segment, and its object store works.
 func describeMissingHistory(status *fedfencev1.ReplicaStatus) string {
 	switch {
+	case status.GetDataDamaged():
+		return "its log or state has a damaged file: it rejoins empty once the other voters are a majority. A single replica needs a restore"
 	case status.GetLostModelCount() > 0 || status.GetLostSegmentCount() > 0:
 		return fmt.Sprintf("%d models and %d segments are lost: run 'fedfence backup repair'", status.GetLostModelCount(), status.GetLostSegmentCount())
 	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:

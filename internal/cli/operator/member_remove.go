@@ -72,7 +72,7 @@ func removeMember(ctx context.Context, cmd *cobra.Command, exchange *client.Clie
 	}
 	records := listMemberRecords(cmd.Context(), exchange, &fedfencev1.GetClusterStatusResponse{Members: others}, check)
 	if err := archive.CheckRemoval(others, name, func(index int) bool { return records[index].hasAllHistory }); err != nil {
-		return fmt.Errorf("%w\n'fedfence member list' shows why. Repeat the command later, or pass --%s if %s cannot supply its files", err, acceptLossFlag, name)
+		return fmt.Errorf("%w\n'fedfence member list' shows why. Repeat the command later, with a --timeout in which the replicas can read all their files, or pass --%s if %s cannot supply its files", err, acceptLossFlag, name)
 	}
 	return exchange.RemoveMember(ctx, name)
 }

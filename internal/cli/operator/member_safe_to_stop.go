@@ -35,7 +35,7 @@ func newMemberSafeToStopCommand() *cobra.Command {
 A site stands for all of its nodes.
 The exit status is 0 only if the other replicas include a connected majority of the members, each
 with every acknowledged write and every model, if no member is still copying history,
-and if another aggregator is ready to take over. Each member checks its files first.
+and if another aggregator is ready to take over. Each member reads all its files first.
 The check reserves nothing, so only one operator should stop nodes at a time.`,
 		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
 		Args:    command.RequireArguments(1, math.MaxInt),
@@ -69,6 +69,7 @@ The check reserves nothing, so only one operator should stop nodes at a time.`,
 // of the files may end the wait. The others reuse the last check, so that polling makes no replica read its files.
 func waitUntilSafe(ctx context.Context, waitTimeout, checkTimeout time.Duration, listReasons func(fileCheck) ([]string, error)) ([]string, error) {
 	var check fileCheck
+	var isCheckSlow bool
 	for deadline, checksFiles := time.Now().Add(waitTimeout), true; ; {
 		if checksFiles {
 			check = fileCheck{time.Now(), time.Now().Add(checkTimeout)}
@@ -80,7 +81,11 @@ func waitUntilSafe(ctx context.Context, waitTimeout, checkTimeout time.Duration,
 			return nil, err
 		}
 		if checksFiles && !time.Now().Before(check.deadline) {
-			checkTimeout *= 2 // Otherwise a slow check would never end within the call that began it.
+			isCheckSlow = true
+		}
+		if isCheckSlow && len(reasons) == 0 {
+			// Otherwise a slow check would never end within the call that began it.
+			checkTimeout, isCheckSlow = 2*time.Since(check.startTime), false
 		}
 		if checksFiles = len(reasons) == 0; !checksFiles && (!time.Now().Before(deadline) || timeutil.Sleep(ctx, stopCheckInterval) != nil) {
 			return reasons, nil //nolint:nilerr // An interrupted wait reports its last reasons.

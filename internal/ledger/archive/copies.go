@@ -11,7 +11,7 @@ import (
 func HasAllHistory(status *fedfencev1.ReplicaStatus) bool {
 	lostCount := status.GetLostModelCount() + status.GetLostSegmentCount()
 	lacksOnlyLost := lostCount > 0 && status.GetMissingModelCount()+status.GetMissingSegmentCount() == lostCount
-	return status.GetServing() && !status.GetFilesUnchecked() && (!status.GetModelsMissing() || lacksOnlyLost)
+	return status.GetServing() && !status.GetFilesUnchecked() && !status.GetDataDamaged() && (!status.GetModelsMissing() || lacksOnlyLost)
 }
 
 // CheckRemoval returns an error unless a majority of the voters other than the member name has all history.

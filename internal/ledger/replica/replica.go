@@ -114,6 +114,8 @@ type Replica struct {
 	applyQueueTime  atomic.Int64
 	backlogCount    atomic.Int64
 	archiveProgress atomic.Pointer[archiveProgress]
+	// latentDamage is the first damage that verifyFiles has found.
+	latentDamage atomic.Pointer[error]
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex

@@ -112,6 +112,7 @@ func (r *Replica) startWorkers() {
 	})
 	r.startPeriodicWorker(maintenanceInterval, r.maintainDisk)
 	r.startPeriodicWorker(maintenanceInterval, r.pollModels)
+	r.workers.Go(r.scrubFiles)
 	r.stepCore(r.core.AdvanceTick)
 }
 
@@ -177,7 +178,10 @@ func (r *Replica) maintainDisk() error {
 		// The log allocates the segment itself when it needs it, and fails then.
 		r.config.Logger.Warn("preparing a log segment failed", "error", err)
 	}
-	return r.storage.CheckLedger()
+	if err := r.storage.CheckLedger(); err != nil {
+		return err
+	}
+	return r.checkLatentDamage()
 }
 
 func (r *Replica) pollModels() error {

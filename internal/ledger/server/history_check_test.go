@@ -9,10 +9,12 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
@@ -80,4 +82,46 @@ func TestRollbackReturnsOnceAMajorityHasItsModel(t *testing.T) {
 		holderCount += len(c.listDataFiles(index, "models/studies/1/rollbacks/2-*"))
 	}
 	require.Greater(t, holderCount, replicaCount/2)
+}
+
+func TestRequestedCheckReadsEveryModel(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.publishFirstVersion()
+	for range 2 {
+		_, err := c.connectAs(pki.RoleResearcher, 0).RollBackStudy(c.ctx, &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: 1})
+		require.NoError(t, err)
+	}
+	c.waitUntil(func() bool { return !c.checkHistory(2).GetModelsMissing() })
+	paths := append(c.listDataFiles(2, "models/studies/1/0/0/1-*"), c.listDataFiles(2, "models/studies/1/rollbacks/2-*")...)
+	require.Len(t, paths, 2)
+	// Each sparse file exceeds what an unrequested check reads. After one of them, the scrub pauses for minutes.
+	const damagedBytes = 129 << 20
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, damagedBytes))
+	}
+	c.checkHistory(2)
+	for _, path := range paths {
+		c.waitUntil(func() bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() < damagedBytes
+		})
+	}
+}
+
+func TestRequestedCheckReplacesADamagedLog(t *testing.T) {
+	c := startVolumeCluster(t, false)
+	dataDirectory := c.Ledgers[2].DataDirectory
+	file, err := c.volumes[2].OpenReadWrite(dataDirectory+"/raft/0000000000000001.log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{0}, 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	status := c.checkHistory(2)
+	isQuarantined := func() bool {
+		_, err := c.volumes[2].Stat(dataDirectory + "/quarantine/1/raft")
+		return err == nil
+	}
+	require.True(t, status.GetDataDamaged() && !archive.HasAllHistory(status) || isQuarantined(), status)
+	c.waitUntil(isQuarantined)
+	c.waitUntilServing(2)
 }

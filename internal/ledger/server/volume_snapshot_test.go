@@ -18,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -68,7 +69,7 @@ func (c *volumeCluster) startOnVolume(index int) {
 				c.registries[index].Store(config.Metrics)
 				err = runNodeOnFileSystem(ctx, config, volume)
 			}
-			if err != nil && !errors.Is(err, statemachine.ErrCorrupt) {
+			if err != nil && !errors.Is(err, statemachine.ErrCorrupt) && !errors.Is(err, raftlog.ErrCorrupt) {
 				c.t.Errorf("ledger-%d exited: %v", index, err)
 				return
 			}

@@ -371,8 +371,10 @@ type Probe struct {
 	// Only the reserve for consent writes is left on the sender's disk.
 	DiskReserved bool `protobuf:"varint,70,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
 	// A majority of clocks confirms the sender's ledger time.
-	ClockConfirmed bool   `protobuf:"varint,84,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
-	Site           string `protobuf:"bytes,200,opt,name=site,proto3" json:"site,omitempty"`
+	ClockConfirmed bool `protobuf:"varint,84,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
+	// A scrub has found damage. The sender quarantines its data once the other voters are a majority.
+	DataDamaged bool   `protobuf:"varint,85,opt,name=data_damaged,json=dataDamaged,proto3" json:"data_damaged,omitempty"`
+	Site        string `protobuf:"bytes,200,opt,name=site,proto3" json:"site,omitempty"`
 	// The mean latency of a forwarded write if the sender led. 0 if it must not be given the leadership.
 	WriteLatencyNs   int64                `protobuf:"varint,201,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
 	LeaderPreference *v1.LeaderPreference `protobuf:"bytes,202,opt,name=leader_preference,json=leaderPreference,proto3" json:"leader_preference,omitempty"`
@@ -637,6 +639,13 @@ func (x *Probe) GetDiskReserved() bool {
 func (x *Probe) GetClockConfirmed() bool {
 	if x != nil {
 		return x.ClockConfirmed
+	}
+	return false
+}
+
+func (x *Probe) GetDataDamaged() bool {
+	if x != nil {
+		return x.DataDamaged
 	}
 	return false
 }
@@ -1549,7 +1558,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\v\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\v\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1591,7 +1600,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04root\x18\x1a \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\x04root\x127\n" +
 	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\x12#\n" +
 	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\x12'\n" +
-	"\x0fclock_confirmed\x18T \x01(\bR\x0eclockConfirmed\x12\x13\n" +
+	"\x0fclock_confirmed\x18T \x01(\bR\x0eclockConfirmed\x12!\n" +
+	"\fdata_damaged\x18U \x01(\bR\vdataDamaged\x12\x13\n" +
 	"\x04site\x18\xc8\x01 \x01(\tR\x04site\x12)\n" +
 	"\x10write_latency_ns\x18\xc9\x01 \x01(\x03R\x0ewriteLatencyNs\x12K\n" +
 	"\x11leader_preference\x18\xca\x01 \x01(\v2\x1d.fedfence.v1.LeaderPreferenceR\x10leaderPreference\":\n" +

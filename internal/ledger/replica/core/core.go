@@ -157,6 +157,7 @@ type Core struct {
 	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
 	clock    ledgerClock
 	roots    rootCheck
+	damage   latentDamage
 	requests requestTable
 	output   Output
 
@@ -233,6 +234,7 @@ func (c *Core) AdvanceTick() {
 	c.tickPlacement()
 	c.retryRequests(false)
 	c.tickRoots()
+	c.tickDamage()
 	c.tickPeers()
 }
 

@@ -45,6 +45,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		MaxClusterVersion: c.config.MaxClusterVersion,
 		DiskReserved:      c.isDiskReserved,
 		ClockConfirmed:    c.wasClockConfirmedWithin(linkTimeout),
+		DataDamaged:       c.damage.isFound,
 		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,

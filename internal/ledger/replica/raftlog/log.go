@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,7 +45,7 @@ type Options struct {
 	IgnoresWatermark bool
 }
 
-// Log is the writer. PrepareSegment may run concurrently with the other methods,
+// Log is the writer. PrepareSegment and VerifySegments may run concurrently with the other methods,
 // which may not run concurrently with each other. After an error the log must be closed.
 type Log struct {
 	options  Options
@@ -63,6 +64,10 @@ type Log struct {
 	identity  *peerv1.Identity
 	hardState *peerv1.HardState
 	lastEntry *peerv1.EntryID
+
+	// These bound the segments that VerifySegments reads.
+	firstSegmentNumber atomic.Uint64
+	syncedEnd          atomic.Pointer[watermark]
 
 	spareMutex sync.Mutex
 	hasSpare   bool
@@ -85,7 +90,12 @@ func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 		return err
 	}
 	l.trackRecord(record)
+	l.publishSyncedEnd()
 	return l.advanceWatermark()
+}
+
+func (l *Log) publishSyncedEnd() {
+	l.syncedEnd.Store(&watermark{Segment: l.getSegmentNumber(), Offset: uint64(l.offset)})
 }
 
 // CompactSegments deletes segments that hold only entries at or below index, which the
@@ -94,6 +104,7 @@ func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 func (l *Log) CompactSegments(index uint64) error {
 	const maxRemovalCount = 8
 	for count := 0; count < maxRemovalCount && len(l.segments) > 1 && l.segments[1].previousIndex <= index; count++ {
+		l.firstSegmentNumber.Store(l.segments[1].number)
 		if err := l.options.FS.Remove(l.getSegmentPath(l.segments[0].number)); err != nil {
 			return fmt.Errorf("compact raft log: %w", err)
 		}

@@ -55,6 +55,8 @@ func Open(options Options, name string) (*Log, *Content, error) {
 	if err := log.loadSegments(content); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
+	log.firstSegmentNumber.Store(log.segments[0].number)
+	log.publishSyncedEnd()
 	content.Identity, content.HardState = log.identity, log.hardState
 	return log, content, nil
 }

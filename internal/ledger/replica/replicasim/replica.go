@@ -237,3 +237,9 @@ func (r *Replica) ProposeCommands(commands []*v1.Command, callback func([]*v1.Re
 	}
 	return r.SubmitRequest(request, func(response *peerv1.Response) { callback(response.Results) })
 }
+
+// ReportDamage does what a scrub does when it finds damage.
+func (r *Replica) ReportDamage() { r.process.stepCore(r.process.core.ReportDamage) }
+
+// CanDiscardData returns that result of the running replica's core.
+func (r *Replica) CanDiscardData() bool { return r.IsRunning() && r.process.core.CanDiscardData() }

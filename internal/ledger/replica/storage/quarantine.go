@@ -37,6 +37,17 @@ func (s *Storage) CheckLedger() error {
 	return nil
 }
 
+// FindDamage reads the log and the ledger's database, and calls afterFile with the size of each file. err is any other failure.
+func (s *Storage) FindDamage(afterFile func(sizeBytes int) error) (damage, err error) {
+	if err = s.ledger.VerifyFiles(afterFile); err == nil {
+		err = s.log.VerifySegments(afterFile)
+	}
+	if isDamage(err) {
+		return err, nil
+	}
+	return nil, err
+}
+
 // RecordDamage returns cause. If that is damage, and another replica has the ledger, it first calls MarkDamaged.
 func (s *Storage) RecordDamage(cause error) error {
 	isOtherVoter := func(member *v1.Member) bool { return member.Voter && member.Name != s.options.Name }

@@ -20,7 +20,7 @@ import (
 const (
 	// historyClusterVersion is the first at which every member serves HistoryService.
 	historyClusterVersion = 3
-	// maxCheckedBytes of models, and as many of segments, are hashed by one check of the files. The scrub reads the rest.
+	// maxCheckedBytes of models, and as many of segments, are hashed by a check that no caller has requested. The scrub reads the rest.
 	maxCheckedBytes = 128 << 20
 	// historyWaitTimeout spans several maintenance passes, in one of which a healthy replica fetches the latest models.
 	historyWaitTimeout  = 3 * time.Second
@@ -31,11 +31,11 @@ const (
 )
 
 // fileChecks schedules the checks of the history's files: one after the start, one for each later
-// request, and one after the repair of a lost segment that lists models.
+// request, and one after the repair of a lost segment that lists models. Only a requested check is full: it reads every file.
 type fileChecks struct {
 	mutex sync.Mutex
-	// checkedTime is the beginning of the last complete check.
-	requestedTime, checkedTime time.Time
+	// checkedTime is the beginning of the last complete check, and fullyCheckedTime that of the last full one.
+	requestedTime, checkedTime, fullyCheckedTime time.Time
 	// lostSegments has the Hash of each lost segment without which the model store has proceeded.
 	lostSegments sync.Map
 	// repairTime is when one of those was last found repaired. A check that began earlier does not count.
@@ -46,17 +46,14 @@ type fileChecks struct {
 	hasCheckedListableFiles atomic.Bool
 }
 
-// requestCheck reports whether a check that began after minTime is complete, and otherwise makes one due.
+// requestCheck reports whether a check that began after minTime is complete, and otherwise makes one due. It must be full unless minTime is zero.
 func (c *fileChecks) requestCheck(minTime time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.repairTime.After(minTime) {
-		minTime = c.repairTime
-	}
 	if minTime.After(c.requestedTime) {
 		c.requestedTime = minTime
 	}
-	return c.checkedTime.After(minTime)
+	return c.checkedTime.After(c.repairTime) && (minTime.IsZero() || c.fullyCheckedTime.After(minTime))
 }
 
 // expireAfterRepairs makes a check due if one of lostSegments has a local copy again.
@@ -67,7 +64,6 @@ func (c *fileChecks) expireAfterRepairs(hasSegment func(segment.Hash) bool) {
 		if hasSegment(hash.(segment.Hash)) {
 			c.lostSegments.Delete(hash)
 			c.repairTime = time.Now()
-			c.requestedTime = c.repairTime
 		}
 	}
 }
@@ -82,19 +78,22 @@ func (m *Maintainer) trackSegmentLoss(reference segment.Reference) bool {
 }
 
 // runIfDue has one caller at a time.
-func (c *fileChecks) runIfDue(check func() error) error {
+func (c *fileChecks) runIfDue(check func(isFull bool) error) error {
 	c.mutex.Lock()
-	startTime, isDue := time.Now(), !c.checkedTime.After(c.requestedTime)
+	isFull := !c.requestedTime.IsZero() && !c.fullyCheckedTime.After(c.requestedTime)
+	startTime, isDue := time.Now(), isFull || !c.checkedTime.After(c.repairTime)
 	c.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	if err := check(); err != nil {
+	if err := check(isFull); err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.checkedTime = startTime
+	if c.checkedTime = startTime; isFull {
+		c.fullyCheckedTime = startTime
+	}
 	return nil
 }
 
@@ -103,27 +102,55 @@ func (m *Maintainer) checkFiles(ctx context.Context) error {
 		return rpcerror.ErrRecovering
 	}
 	m.fileChecks.expireAfterRepairs(m.ledger.GetSegmentStore().HasSegment)
-	return m.fileChecks.runIfDue(func() error {
-		m.segments.CheckFiles(m.listSegments(), maxCheckedBytes)
-		if protocol.IsGateway(m.name) {
-			return nil
-		}
-		m.retryLostHistory(ctx)
-		var checkErr error
-		err := m.RunWithSegments(ctx, func() error {
-			checkErr = m.models.CheckFiles(ctx, maxCheckedBytes)
-			return checkErr
-		})
-		if _, isMissing := errors.AsType[*segment.MissingError](checkErr); checkErr == nil || isMissing {
-			m.fileChecks.hasCheckedListableFiles.Store(true)
+	return m.fileChecks.runIfDue(func(isFull bool) error {
+		// A promotion waits only for the first part, and a failure of that part does not repeat the second.
+		err := m.checkNewestFiles(ctx)
+		if err == nil && isFull {
+			err = m.readAllFiles(ctx)
 		}
 		if err != nil {
 			return errors.Join(err, timeutil.Sleep(ctx, maintenanceInterval))
 		}
-		// salvageNewLosses repeats a failed copy. The last answer of a peer that is down stands.
-		_ = m.salvageSegments(ctx, m.isSalvageable, lostReadTimeout)
 		return nil
 	})
+}
+
+func (m *Maintainer) checkNewestFiles(ctx context.Context) error {
+	m.segments.CheckFiles(m.listSegments(), maxCheckedBytes)
+	if protocol.IsGateway(m.name) {
+		return nil
+	}
+	m.retryLostHistory(ctx)
+	var checkErr error
+	err := m.RunWithSegments(ctx, func() error {
+		checkErr = m.models.CheckFiles(ctx, maxCheckedBytes)
+		return checkErr
+	})
+	if _, isMissing := errors.AsType[*segment.MissingError](checkErr); checkErr == nil || isMissing {
+		m.fileChecks.hasCheckedListableFiles.Store(true)
+	}
+	if err != nil {
+		return err
+	}
+	// salvageNewLosses repeats a failed copy. The last answer of a peer that is down stands.
+	_ = m.salvageSegments(ctx, m.isSalvageable, lostReadTimeout)
+	return nil
+}
+
+// readAllFiles verifies the content of the log, the database, the segments and the models, and marks what is damaged.
+func (m *Maintainer) readAllFiles(ctx context.Context) error {
+	if err := m.replica.VerifyFiles(ctx); err != nil {
+		return err
+	}
+	for reference := range slices.Chunk(m.listSegments(), 1) {
+		if m.segments.CheckFiles(reference, math.MaxUint64); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if protocol.IsGateway(m.name) {
+		return nil
+	}
+	return m.RunWithSegments(ctx, func() error { return m.models.CheckFiles(ctx, math.MaxInt64) })
 }
 
 // retryLostHistory continues while it finds copies, because a member may have got some back since they counted as lost.

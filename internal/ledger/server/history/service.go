@@ -138,6 +138,7 @@ func (m *Maintainer) DescribeHistory(status *fedfencev1.ReplicaStatus) *fedfence
 func (m *Maintainer) describeHistoryThrough(status *fedfencev1.ReplicaStatus, studies []*fedfencev1.Study, minCheckTime time.Time) *fedfencev1.ReplicaStatus {
 	m.fileChecks.expireAfterRepairs(m.ledger.GetSegmentStore().HasSegment)
 	status.FilesUnchecked = !m.fileChecks.requestCheck(minCheckTime) // The counts must follow the check.
+	status.DataDamaged = m.replica.IsDataDamaged()
 	state, references := m.ledger.GetState(), m.listSegments()
 	if status.SegmentCount = uint64(len(references)); len(state.AcceptedLosses) > 0 {
 		references = slices.DeleteFunc(slices.Clone(references), func(reference segment.Reference) bool {
@@ -161,7 +162,7 @@ func (m *Maintainer) describeHistoryThrough(status *fedfencev1.ReplicaStatus, st
 	}
 	// This follows the counts, so it covers each segment that they report as lost.
 	status.FilesUnchecked = status.GetFilesUnchecked() || slices.ContainsFunc(m.listSegments(), m.needsSalvage)
-	status.ModelsMissing = !status.GetServing() || status.GetFilesUnchecked() || status.GetMissingModelCount() > 0 || counts.Missing > 0
+	status.ModelsMissing = !status.GetServing() || status.GetFilesUnchecked() || status.GetDataDamaged() || status.GetMissingModelCount() > 0 || counts.Missing > 0
 	status.DiskReserved = m.replica.CheckDiskSpace(0) != nil
 	status.ObjectStoreFailing = m.isObjectStoreFailing.Load()
 	return status
