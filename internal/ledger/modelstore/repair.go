@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -221,11 +222,11 @@ func (s *Store) copyPeerModels(ctx context.Context, study *fedfencev1.Study) {
 }
 
 // RepairLastVersions fetches the missing models of each study from its head down to firstVersions[study ID].
-// Peers that recover too fetch upward from there, so the last versions have the fewest copies.
+// Peers that recover too fetch upward from there, in the order of the study IDs, so the last versions of the last studies have the fewest copies.
 func (s *Store) RepairLastVersions(ctx context.Context, firstVersions map[uint32]uint64) (firstErr error) {
-	for studyID, first := range firstVersions {
+	for _, studyID := range slices.Backward(slices.Sorted(maps.Keys(firstVersions))) {
 		study := s.findStudy(studyID)
-		first = max(first, s.getProgress(studyID).NextVersion, 1)
+		first := max(firstVersions[studyID], s.getProgress(studyID).NextVersion, 1)
 		for _, page := range slices.Backward(s.listFilePages(studyID, first, study.GetHeadVersion()+1)) {
 			models, err := s.listKnownModels(study, page.first, int(page.count))
 			slices.Reverse(models)

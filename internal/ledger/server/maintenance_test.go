@@ -68,3 +68,25 @@ func TestWipedReplicaVotesBeforeItHasOlderModels(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, c.buildModel(0), response.GetModel())
 }
+
+// A blocked directory stands for a link that is too slow to copy the model before the next disk fails.
+func TestKnownBugThreeDisksWithinOneRecoveryLoseAnOlderModel(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.publishFirstVersion()
+	var unblockFuncs []func()
+	for index := range replicaCount {
+		unblockFuncs = append(unblockFuncs, c.wipeNode(index, filepath.Join(node.ModelDirectoryName, "initial")))
+		c.restartNode(index)
+		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetMember().GetVoter() })
+		// Each replica must know of the promotion before the next one stops.
+		for other := range replicaCount {
+			c.waitUntilServing(other)
+		}
+	}
+	for _, unblock := range unblockFuncs {
+		unblock()
+	}
+	// If the model now survives, update wipe-after-vote-loses-old-models.md.
+	c.waitUntil(func() bool { return c.getReplicaStatus(0).GetLostModelCount() == 1 })
+}

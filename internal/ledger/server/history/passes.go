@@ -22,6 +22,8 @@ const (
 	progressSaveInterval = time.Minute
 	// scrubModelsPerInterval is 345,000 a day, whatever the size of the store.
 	scrubModelsPerInterval = 4
+	longRepairModelCount   = 16
+	longSurveyTimeout      = 3 * time.Second
 	errorLogInterval       = 30 * time.Second
 )
 
@@ -108,8 +110,8 @@ func (m *Maintainer) maintainOlderModels(ctx context.Context) error {
 	if !m.canFetchHistory() {
 		return rpcerror.ErrRecovering
 	}
-	if len(m.models.ListBacklogs()) > 0 && m.models.CountMissingModels() > 0 {
-		for _, response := range m.surveyPeers(ctx) {
+	if len(m.models.ListBacklogs()) > 0 {
+		for _, response := range m.surveyModelPeers(ctx) {
 			_ = m.models.RepairLastVersions(ctx, response.GetFirstMissingVersions()) // RepairNewVersions reports what still fails.
 		}
 	}
@@ -118,6 +120,18 @@ func (m *Maintainer) maintainOlderModels(ctx context.Context) error {
 		return rpcerror.ErrRecovering
 	}
 	return errors.Join(err, m.RunWithSegments(ctx, func() error { return m.models.ArchiveModels(ctx) }))
+}
+
+// surveyModelPeers is surveyPeers for a replica that lacks models. A long repair asks only once, and
+// on a slow link the answers queue behind the head models, so it waits longer for them.
+func (m *Maintainer) surveyModelPeers(ctx context.Context) []*fedfencev1.ListMissingHistoryResponse {
+	switch missingCount := m.models.CountMissingModels(); {
+	case missingCount == 0:
+		return nil
+	case missingCount < longRepairModelCount:
+		return m.surveyPeers(ctx)
+	}
+	return m.sendSurvey(ctx, &fedfencev1.ListMissingHistoryRequest{}, longSurveyTimeout)
 }
 
 func (m *Maintainer) deleteAbandonedModels() error {
