@@ -11,8 +11,11 @@
 // repeat a request, and an exported key has no age, so a first flight that an attacker withholds is valid until its chain ends.
 // Early data must therefore be harmless if repeated or late. A stolen key exposes the rest of its chain, so callers must end chains.
 //
-// It deviates from the RFC in three ways: a second ChangeCipherSpec is fatal, so are many consecutive records
-// without data, and a duplicate of an extension type above 63 is not detected.
+// It deviates from the RFC in these ways, none of which lets a peer read, forge or replay data:
+//   - A HelloRetryRequest, a legacy_version other than 0x0303, a second ChangeCipherSpec, and many consecutive records without data are fatal.
+//   - A duplicate of an extension type above 63 is not detected, and three fatal errors have another alert code.
+//   - A client sends EndOfEarlyData and Finished only before a further request. Devices and mirror streams send no close_notify.
+//   - Not every used secret is erased.
 package tlspsk
 
 import (
