@@ -22,8 +22,8 @@ import (
 const (
 	accessLogDirectoryName = "access-log"
 	accessLogSyncInterval  = time.Second
-	// accessLogSyncTimeout bounds the wait of a read for a slow disk. With timeRefreshTimeout it is below the clients' attempt timeout.
-	accessLogSyncTimeout = 250 * time.Millisecond
+	// accessLogSyncTimeout bounds the wait of a read for a stalled disk.
+	accessLogSyncTimeout = limits.QuorumTimeout
 )
 
 var errAccessLog = rpcerror.NewUnavailable("replica cannot write its access log")
@@ -31,15 +31,17 @@ var errAccessLog = rpcerror.NewUnavailable("replica cannot write its access log"
 // roleLog is the access log of one role, whose concurrent reads share an fsync.
 type roleLog struct {
 	*accesslog.Log
-	syncs barrier.Bounded
+	syncs barrier.Shared
 }
 
-// commitEntries writes the earlier entries, and waits at most accessLogSyncTimeout until they are durable.
+// commitEntries writes the earlier entries, and returns an error unless they are durable within accessLogSyncTimeout.
 func (l *roleLog) commitEntries(ctx context.Context) error {
 	if err := l.WriteEntries(); err != nil {
 		return err
 	}
-	return l.syncs.AwaitWrite(ctx, accessLogSyncTimeout, 0, nil, l.SyncEntries)
+	ctx, cancel := context.WithTimeout(ctx, accessLogSyncTimeout)
+	defer cancel()
+	return l.syncs.AwaitBarrier(ctx, 0, l.SyncEntries)
 }
 
 // newAccessLogs returns one log for each role that reads.

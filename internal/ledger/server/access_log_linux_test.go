@@ -25,7 +25,7 @@ func TestStaffReadIsRefusedIfItsEntryCannotBeSynced(t *testing.T) {
 		_, err := c.connectAs(pki.RoleAuditor, index).GetAudit(c.ctx, &fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: patient.id[:]}})
 		return err
 	}
-	// A read succeeds if a starved process takes longer than accessLogSyncTimeout for the fsync.
+	// A read can also get another error, from a replica without a leader.
 	c.waitUntil(func() bool {
 		err := readAudit(0)
 		return err != nil && err.Error() == errAccessLog.Error()
