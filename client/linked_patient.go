@@ -224,6 +224,10 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 		}
 		if len(active) == 0 {
 			l.Patient.recordAnswer(request, nil)
+			// A study has one active mandate, so a receipt completes its revocation under any key.
+			if request.isPending() && l.hasReplacedSigner(request, rejectionErr) && (len(receipts) == 0 || request.isForAllStudies()) {
+				return receipts, fmt.Errorf("revoke %s: %w", request.describeStudy(), ErrDeviceKeyReplaced)
+			}
 			return receipts, nil
 		}
 		if l.Patient.GetState().isAnswered(nonce) {
@@ -236,6 +240,18 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 		request.Mandates = slices.Concat(request.Mandates, unsent)
 		l.Patient.applyRequest(request)
 	}
+}
+
+// ErrDeviceKeyReplaced is the final answer to a pending revocation that an earlier device key made and did not complete.
+// The ledger lists only the current key's mandates. One call or session returns it, so show it to the patient.
+var ErrDeviceKeyReplaced = errors.New("the device key was replaced before the ledger acknowledged a revocation, so a mandate may still be active: revoke it in the portal")
+
+// hasReplacedSigner takes the first rejection of the request's writes, which is the only evidence for a request of an earlier release.
+func (l *LinkedPatient) hasReplacedSigner(request RevocationRequest, rejectionErr error) bool {
+	if request.SignerFingerprint == (protocol.ID{}) {
+		return IsRejection(rejectionErr, fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE)
+	}
+	return request.SignerFingerprint != l.deviceKey.PublicKey().Fingerprint()
 }
 
 // signRevocations returns the write for each of mandates. It takes those that request has, and adds the others to it.

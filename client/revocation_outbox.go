@@ -74,8 +74,10 @@ func (p *Patient) addRevocation(target RevocationRequest) RevocationRequest {
 		Nonce: protocol.NewID(), KeyGeneration: p.keyGeneration, Cluster: p.client.Cluster().ID, DeviceKey: target.DeviceKey,
 		Study: cmp.Or(target.Study, state.StudyIDs[target.StudyName]), StudyName: cmp.Or(target.StudyName, state.findStudyName(target.Study)),
 	}
-	if p.linked != nil && !request.needsLookup() {
-		request.Mandates = state.listRevokedMandates(request.Study)
+	if p.linked != nil {
+		if request.SignerFingerprint = p.linked.deviceKey.PublicKey().Fingerprint(); !request.needsLookup() {
+			request.Mandates = state.listRevokedMandates(request.Study)
+		}
 	}
 	p.applyRequest(request)
 	return request

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -25,6 +26,8 @@ type RevocationRequest struct {
 	Mandates []RevokedMandate `json:"mandates,omitempty"`
 	// SignedWrites are a linked device's revocations of Mandates while they have no answer. They outlast a loss of its key.
 	SignedWrites []*fedfencev1.SignedPayload `json:"signed_writes,omitempty"`
+	// SignerFingerprint is that of the linked device's key that made the request. A request of an earlier release has none.
+	SignerFingerprint protocol.ID `json:"signer_fingerprint,omitzero"`
 	// LastEndedGrant is the latest of the Mandates that a linked device has ended. A restored cluster must end those up to it again.
 	LastEndedGrant *RevocationAnswer `json:"last_ended_grant,omitempty"`
 	// Answer is nil while the request is pending.
@@ -53,6 +56,13 @@ type RevokedMandate struct {
 
 func (r RevocationRequest) isForAllStudies() bool {
 	return r.Study == protocol.AllStudies && r.StudyName == "" && r.DeviceKey == nil
+}
+
+func (r RevocationRequest) describeStudy() string {
+	if r.isForAllStudies() {
+		return "all studies"
+	}
+	return "study " + cmp.Or(r.StudyName, fmt.Sprint(r.Study))
 }
 
 func (r RevocationRequest) needsLookup() bool { return r.Study == 0 && r.StudyName != "" }

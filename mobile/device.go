@@ -114,6 +114,7 @@ func (d *Device) GetDeviceKey() string { return protocol.FormatDeviceKey(d.key.p
 func (d *Device) IsLinked() bool { return d.patient.Load() != nil }
 
 // LinkPatient stores the pairing code that the portal shows. For 15 minutes from the next session, sessions read the mandates every 30 s.
+// If an earlier device key left a pending revocation, it links the patient, and then fails once with a message for them.
 func (d *Device) LinkPatient(pairingCode string) error {
 	stored := pairingFile{FormatVersion: pairingFormatVersion, DeviceKey: d.GetDeviceKey()}
 	if err := stored.Pairing.UnmarshalText([]byte(pairingCode)); err != nil {
@@ -128,18 +129,22 @@ func (d *Device) LinkPatient(pairingCode string) error {
 	}
 	// Another Device may have linked a patient since this one read the file.
 	var previous pairingFile
+	var revocationErr error
 	if jsonfile.ReadValue(d.path, pairingFormatVersion, &previous) == nil && previous.DeviceKey == stored.DeviceKey {
 		if id := previous.Pairing.Patient; id != stored.Pairing.Patient && (!d.IsLinked() || id != d.patient.Load().id) {
 			if err := client.CheckUnlinking(d.path, id); err != nil {
 				return err
 			}
 		}
+	} else if previous.DeviceKey != "" && client.CheckUnlinking(d.path, previous.Pairing.Patient) != nil {
+		// Sessions run in the background, so their error would not reach the patient.
+		revocationErr = fmt.Errorf("the device is linked, but %w", client.ErrDeviceKeyReplaced)
 	}
 	if err := errors.Join(client.ResetSessionState(d.path), jsonfile.WriteValue(d.path, stored, 0o600)); err != nil {
 		return err
 	}
 	d.adoptPairing(stored.Pairing)
-	return d.openSampleStore()
+	return errors.Join(revocationErr, d.openSampleStore())
 }
 
 // SyncMandates reads the mandates from the ledger. Call it when the patient opens the app, never on a timer.

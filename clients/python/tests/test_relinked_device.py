@@ -9,7 +9,15 @@ from test_participant import run_round
 from test_patient import expect_lost_message, list_states
 from test_revocations import linked  # noqa: F401
 
-from fedfence import NoMandateError, Participant, ParticipantGroup, UnavailableError, prepare_device_file
+from fedfence import (
+    LinkedPatient,
+    NoMandateError,
+    Participant,
+    ParticipantGroup,
+    RejectionError,
+    UnavailableError,
+    prepare_device_file,
+)
 from fedfence.contributor import POLL_SECONDS, start_thread
 from fedfence.session_loop import SessionLoop
 
@@ -122,3 +130,17 @@ def test_revoked_participant_retries_only_if_it_is_unlinked(
         assert device.has_pending_revocations()
         ParticipantGroup(device, []).run_session()
     assert list_states(patient) == ["revoked"]
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_revocation_that_a_lost_key_did_not_sign_fails_once(cluster, study, patient, device, is_earlier_release):
+    request = device._build_request(study)
+    complete_request = device._add_stored_mandates if is_earlier_release else device._complete_request
+    device.store.apply_request(complete_request(request))
+    device.store.save_changes(TIMEOUT_SECONDS)
+    replace_device_key(device)
+    relinked = LinkedPatient(cluster.build_client(), device.path)
+    with pytest.raises(RejectionError, match=f"study {study.name}.*revoke it in the portal"):
+        relinked.resend_revocations()
+    assert relinked.resend_revocations() == []
+    assert list_states(patient) == ["active"]

@@ -67,6 +67,8 @@ func (c Config) reportOutcome(outcome client.Outcome, err error) {
 // FormatOutcome returns one line of progress.
 func FormatOutcome(outcome client.Outcome, err error) string {
 	switch {
+	case errors.Is(err, client.ErrDeviceKeyReplaced):
+		return err.Error()
 	case outcome.Study == 0:
 		return fmt.Sprint("Will try again: ", err)
 	case outcome.IsStopped:

@@ -26,7 +26,7 @@ from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
 from fedfence.mandates_file import MandatesFile
 from fedfence.receipt import Receipt, send_write
 from fedfence.revocations import Answer, RevocationDirectory, RevocationRequest, RevokedMandate
-from fedfence.revoker import Revoker
+from fedfence.revoker import DeviceKeyReplacedError, Revoker
 from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile, list_device_mandates
 from fedfence.state_store import StateStore
@@ -144,7 +144,8 @@ class LinkedPatient(Revoker):
         return error if error and self.path.exists() else None
 
     def _complete_request(self, request: RevocationRequest) -> RevocationRequest:
-        return self._add_stored_mandates(request)
+        fingerprint = compute_fingerprint(self.device_key.public_key)
+        return self._add_stored_mandates(replace(request, signer_fingerprint=fingerprint))
 
     def _is_rejection_final(self, request: RevocationRequest, error: RejectionError) -> bool:
         """Only that of the lookup is. After any other, the ledger may still list a mandate."""
@@ -187,7 +188,17 @@ class LinkedPatient(Revoker):
             last_position = max(mandate.position for mandate in request.mandates)
             request = replace(request, last_ended_grant=Answer(request.cluster_id, last_position))
         self._record_success(replace(request, signed_writes=()), 0)
+        # A study has one active mandate, so a receipt completes its revocation under any key.
+        is_confirmed = request.answer or (receipts and not request.is_for_all_studies())
+        if not is_confirmed and self._has_replaced_signer(request, errors):
+            raise DeviceKeyReplacedError(request)
         return receipts
+
+    def _has_replaced_signer(self, request: RevocationRequest, rejections: list[RejectionError]) -> bool:
+        """The rejections of the request's writes are the only evidence for a request of an earlier release."""
+        if not request.signer_fingerprint:
+            return any(error.reason == "bad_signature" for error in rejections)
+        return request.signer_fingerprint != compute_fingerprint(self.device_key.public_key)
 
     def _has_ended_mandate(self, request: RevocationRequest, listed: ConsentState, study_id: int) -> bool:
         known, name = listed.studies[study_id], listed.find_study_name(study_id)

@@ -71,6 +71,8 @@ class RevocationRequest:
     signed_writes: tuple[SignedPayload, ...] = ()
     # The latest of the `mandates` that a linked device has ended. A restored cluster must end those up to it again.
     last_ended_grant: Answer | None = None
+    # That of the linked device's key that made the request. A request of an earlier release has none.
+    signer_fingerprint: bytes = b""
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "RevocationRequest":
@@ -89,6 +91,7 @@ class RevocationRequest:
             bool(message.get("is_deferred")),
             tuple(map(SignedPayload.parse_json, message.get("signed_writes", []))),
             Answer.parse_json(message.get("last_ended_grant")),
+            bytes.fromhex(message.get("signer_fingerprint", "")),
         )
 
     def format_json(self) -> JsonObject:
@@ -102,6 +105,7 @@ class RevocationRequest:
             "is_deferred": self.is_deferred,
             "signed_writes": [write.format_json() for write in self.signed_writes],
             "last_ended_grant": self.last_ended_grant and self.last_ended_grant.format_json(),
+            "signer_fingerprint": self.signer_fingerprint.hex(),
         }
         required = {"nonce": self.nonce.hex(), "cluster_id": self.cluster_id.hex(), "study": self.study_id}
         return required | {key: value for key, value in optional.items() if value}

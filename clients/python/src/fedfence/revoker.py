@@ -26,9 +26,20 @@ class DeferredRemovalError(RejectionError):
     """The ledger is below cluster version 4, and the device's mandates have ended without a removal."""
 
 
+class DeviceKeyReplacedError(RejectionError):
+    """The final answer to a pending revocation that an earlier device key made and did not complete."""
+
+    def __init__(self, request: RevocationRequest) -> None:
+        study = "all studies" if request.is_for_all_studies() else f"study {request.study_name or request.study_id}"
+        message = f"the device key was replaced before the ledger acknowledged the revocation of {study}"
+        super().__init__("bad_signature", f"{message}, so a mandate may still be active: revoke it in the portal")
+
+
 def select_error(errors: list[FedfenceError]) -> FedfenceError:
-    """Prefer an UnavailableError, after which the caller must send again."""
-    return max(errors, key=lambda error: isinstance(error, UnavailableError))
+    """Prefer an error that no later call repeats, and then an UnavailableError, after which the caller must resend."""
+    return max(
+        errors, key=lambda error: (isinstance(error, DeviceKeyReplacedError), isinstance(error, UnavailableError))
+    )
 
 
 class Revoker(ABC):
@@ -139,6 +150,8 @@ class Revoker(ABC):
                 + self._list_deferred_removals()
             ):
                 for error in self._send_requests(others)[1]:
+                    if isinstance(error, DeviceKeyReplacedError):
+                        raise error
                     _logger.warning("an earlier revocation has no receipt: %s", error)
             return receipts
         finally:

@@ -271,7 +271,7 @@ class SessionLoop:
         now = time.monotonic()
         if self._revocation and self._revocation.done():
             if error := self._revocation.exception():
-                _logger.warning("revocation is still pending: %s", error)
+                _logger.warning("revocation has no receipt: %s", error)
             is_refused = error and not isinstance(error, UnavailableError)
             self._revocation, self._revocation_time = None, now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
         elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
