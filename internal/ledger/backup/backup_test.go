@@ -206,6 +206,37 @@ func TestVerificationRefusesRecordsThatARestoreCannotReplay(t *testing.T) {
 	require.ErrorContains(t, err, "position 1")
 }
 
+func TestCompleteLogEndsBeforeAnUnacknowledgedVersionWithoutAModel(t *testing.T) {
+	for acknowledgedPosition, expected := range map[uint64]Summary{1: {Position: 3, LostModelCount: 1}, 3: {Position: 3, LostModelCount: 1}, 4: {Position: 5, LostModelCount: 2}} {
+		cluster, directory, origin := nodetest.NewCluster(t, 1, 1).Description, t.TempDir(), &memorySource{models: map[uint64]string{2: "stored"}}
+		origin.addVersion(1, "lost earlier")
+		origin.addVersion(2, "stored")
+		origin.addCommand(&fedfencev1.Command{Actor: "a"})
+		if acknowledgedPosition == 3 {
+			origin.updateBackup(t, directory, cluster) // The next record begins a file.
+		}
+		origin.addVersion(3, "lost")
+		origin.addCommand(&fedfencev1.Command{Actor: "b"})
+		merged := origin.updateBackup(t, directory, cluster)
+		require.NoError(t, merged.truncateAtLostModel(t.Context(), directory, cluster, acknowledgedPosition, ignoreStage))
+		expected.ClusterID = cluster.ID
+		require.Equal(t, expected, merged.GetSummary())
+	}
+}
+
+func TestExportWithRecordsThatAnEarlierRestoreLeftOutIsAnError(t *testing.T) {
+	directory, origin, previousID := t.TempDir(), new(memorySource), protocol.NewID()
+	origin.addCommand(&fedfencev1.Command{Actor: "a"})
+	origin.addCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_Restore{Restore: &fedfencev1.Restore{PreviousClusterId: previousID[:]}}})
+	merged := origin.updateBackup(t, directory, nodetest.NewCluster(t, 1, 1).Description)
+	checkExport := func(position uint64) error {
+		sources := &Sources{earlierExports: []earlierExport{{"export", previousID, position}}}
+		return sources.checkEarlierExports(t.Context(), merged, directory, ignoreStage)
+	}
+	require.NoError(t, checkExport(1))
+	require.ErrorContains(t, checkExport(2), "--cluster-id "+previousID.String())
+}
+
 func TestStaleClusterFileRestoresNoTrust(t *testing.T) {
 	cluster, directory, origin := nodetest.NewCluster(t, 3, 1), t.TempDir(), new(memorySource)
 	stolenKey := cluster.Description.CheckpointKey

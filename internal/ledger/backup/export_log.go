@@ -13,6 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // exportReader is the logReader of a ledger export, such as a witness's log. It has records, but no models.
@@ -35,6 +36,7 @@ func (s *Sources) openExports() error {
 		log := newStoredLog(path, reader)
 		if err := reader.readExport(func(export *audit.Document) error {
 			if export.GetClusterID() != s.ClusterID {
+				s.earlierExports = append(s.earlierExports, earlierExport{path, export.GetClusterID(), export.Checkpoint.Size})
 				return nil
 			}
 			tree, last := audit.NewExportWriter(io.Discard, nil), new(fedfencev1.Record)
@@ -49,6 +51,38 @@ func (s *Sources) openExports() error {
 			return err
 		}); err != nil {
 			return fmt.Errorf("source %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// earlierExport is one of a cluster that the selected one has replaced.
+type earlierExport struct {
+	path      string
+	clusterID protocol.ClusterID
+	position  uint64
+}
+
+// checkEarlierExports fails if an earlier restore left out records of an export, which the operator evidently wants restored.
+func (s *Sources) checkEarlierExports(ctx context.Context, merged *Manifest, directory string, startStage StartStage) error {
+	if len(s.earlierExports) == 0 {
+		return nil
+	}
+	keptPositions := make(map[string]uint64)
+	if _, err := merged.scanRecords(ctx, directory, startStage, func(records []*fedfencev1.Record) error {
+		for _, record := range records {
+			if restore := record.GetCommand().GetRestore(); restore != nil {
+				keptPositions[string(restore.GetPreviousClusterId())] = record.GetPosition() - 1
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for _, export := range s.earlierExports {
+		if keptPosition := keptPositions[string(export.clusterID[:])]; export.position > keptPosition {
+			return fmt.Errorf("%s has the records of cluster %v through position %d, but its successor %v shows them only through position %d: restore that cluster with --cluster-id %[2]v, or omit the export",
+				export.path, export.clusterID, export.position, s.ClusterID, keptPosition)
 		}
 	}
 	return nil

@@ -26,7 +26,7 @@ type Findings struct {
 	Survivors []Survivor
 	// IsServing is set if a ledger majority still answers a survivor, or this command.
 	IsServing bool
-	// LacksWitnessLog is set if the cluster has a witness, and no source is an export.
+	// LacksWitnessLog is set if the cluster has a witness, and no source is an export of that cluster.
 	LacksWitnessLog bool
 	// ForeignDirectory is the previous cluster directory, if that belongs to another cluster.
 	ForeignDirectory string
@@ -35,7 +35,7 @@ type Findings struct {
 
 func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options RestoreOptions) (f Findings, _ error) {
 	f.Summary, f.evidence = merged.GetSummary(), evidence{position: merged.Position, timeMs: merged.TimeMs, detachmentPosition: merged.DetachmentPosition}
-	f.LacksWitnessLog = s.Cluster.Witness != nil && len(s.exportPaths) == 0
+	f.LacksWitnessLog = s.Cluster.Witness != nil && len(s.exportPaths) == len(s.earlierExports)
 	if s.hasForeignDirectory {
 		f.ForeignDirectory = s.ClusterDirectory
 	}

@@ -136,6 +136,9 @@ func (s *Sources) buildSuccessor(ctx context.Context, workDirectory string, opti
 	if err != nil && (!options.AcceptsDamage || !errors.Is(err, ErrSourceDamaged)) {
 		return nil, err
 	}
+	if err := s.checkEarlierExports(ctx, merged, mergedDirectory, options.StartStage); err != nil {
+		return nil, err
+	}
 	findings, err := s.collectFindings(ctx, merged, options)
 	if err != nil {
 		return nil, err
@@ -150,6 +153,12 @@ func (s *Sources) buildSuccessor(ctx context.Context, workDirectory string, opti
 			return nil, err
 		}
 		predecessor.RootPath, predecessor.Directory, predecessor.IsLogComplete = s.RootPath, s.ClusterDirectory, result.Decision == ReplaceComplete
+	}
+	if result.Decision == ReplaceComplete {
+		if err := merged.truncateAtLostModel(ctx, mergedDirectory, s.Cluster, findings.evidence.archiveEnd.Position, options.StartStage); err != nil {
+			return nil, err
+		}
+		result.Summary = merged.GetSummary()
 	}
 	builder := &replicaBuilder{Manifest: merged, directory: mergedDirectory, sources: s, restore: findings.newRecord(result.Decision, options), startStage: options.StartStage}
 	result.Cluster, result.Statement, err = provision.CreateSuccessor(builtDirectory, options.Nodes,

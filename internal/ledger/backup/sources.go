@@ -44,6 +44,8 @@ type Sources struct {
 	// bucketPaths are the settings files of stores that may hold evicted history.
 	bucketPaths []string
 	exportPaths []string
+	// earlierExports are those of exportPaths that belong to another cluster than the selected one.
+	earlierExports []earlierExport
 	// servedSuccessors are later clusters of which the sources have data.
 	servedSuccessors []protocol.ClusterID
 	// successorClusters and successorArchives are the descriptions and archives of those that the sources have.
