@@ -26,6 +26,8 @@ type StatementRecord struct {
 	Lines            []statementLineRecord `json:"lines"`
 	// Totals is in minor units, by currency.
 	Totals map[string]uint64 `json:"totals"`
+	// HasRetiredKey is set if the source is an export, and a rotation has replaced the key that signed it.
+	HasRetiredKey bool `json:"retired_key"`
 }
 
 type statementLineRecord struct {
@@ -48,6 +50,7 @@ is computed offline, and is printed only if the export verifies.`,
 		Example: "  fedfence statement patient.json --from 2030-01-01 --to 2030-02-01\n  fedfence statement --study rare-arrhythmia --json",
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			statement, err := newStatement(cmd)
+			hasRetiredKey := false
 			switch {
 			case err != nil:
 			case len(arguments) > 0 && (study != "" || exportPath != ""):
@@ -55,14 +58,14 @@ is computed offline, and is printed only if the export verifies.`,
 			case study != "":
 				err = addStudyContributions(cmd, statement, study)
 			case exportPath != "":
-				err = addExportContributions(cmd, statement, exportPath)
+				hasRetiredKey, err = addExportContributions(cmd, statement, exportPath)
 			default:
 				err = addPatientContributions(cmd, statement, arguments)
 			}
 			if err != nil {
 				return err
 			}
-			return printStatement(cmd, statement)
+			return printStatement(cmd, statement, hasRetiredKey)
 		},
 	}
 	patient.AddSubjectFlag(cmd)
@@ -167,18 +170,20 @@ func newWithheldAmountsError(study *fedfencev1.Study) error {
 		"'fedfence study show' prints an upper bound, and a reviewer, auditor or operator can print the statement with --credential", study.GetName())
 }
 
-func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path string) error {
+func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path string) (hasRetiredKey bool, err error) {
 	verifier, err := display.LoadVerifier(cmd)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return display.ReadDocument(verifier, path, func(export *audit.Document) error {
+	err = display.ReadDocument(verifier, path, func(export *audit.Document) error {
+		hasRetiredKey = export.HasRetiredKey()
 		_, err := display.ReplayExport(cmd, verifier, export, audit.ReplayOptions{Statement: statement})
 		return err
 	})
+	return hasRetiredKey, err
 }
 
-func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
+func printStatement(cmd *cobra.Command, statement *audit.Statement, hasRetiredKey bool) error {
 	end := command.FormatExactTime(statement.CompleteBeforeMs)
 	if !statement.IsComplete() {
 		return fmt.Errorf("the period is not covered: the source is complete only before %s, at position %d\nUse a later source, or end the period with --to %[1]s", end, statement.Position)
@@ -189,11 +194,14 @@ func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Versions published at exactly that time, which the next period pays: %d.\n", count)
 		}
 	}
+	if hasRetiredKey {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The export's key is "+display.RetiredKeyNotice+".")
+	}
 	lines := statement.ListLines()
 	if !command.IsJSONRequested(cmd) {
 		return audit.WriteCSV(cmd.OutOrStdout(), lines)
 	}
-	record := StatementRecord{FromMs: statement.FromMs, Position: statement.Position, CompleteBeforeMs: statement.CompleteBeforeMs, Totals: make(map[string]uint64)}
+	record := StatementRecord{FromMs: statement.FromMs, Position: statement.Position, CompleteBeforeMs: statement.CompleteBeforeMs, Totals: make(map[string]uint64), HasRetiredKey: hasRetiredKey}
 	if statement.ToMs != math.MaxInt64 {
 		record.ToMs = &statement.ToMs
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// RetiredKeyNotice describes the key of a file that was signed before a rotation.
+const RetiredKeyNotice = "retired, and possibly stolen. 'fedfence ledger checkpoint --since FILE' proves the file with the current key"
+
 // DocumentRecord describes a verified file.
 type DocumentRecord struct {
 	File     command.UserText `json:"file"`
@@ -118,7 +121,7 @@ func PrintDocument(cmd *cobra.Command, record DocumentRecord) error {
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "File:\t%s (%s)\nCheckpoint:\t%d records, root hash %s\n", record.File, record.Type, record.TreeSize, record.RootHash)
 		if record.HasRetiredKey {
-			fmt.Fprintln(writer, "Key:\tretired, and possibly stolen. 'fedfence ledger checkpoint --since FILE' proves the file with the current key")
+			fmt.Fprintln(writer, "Key:\t"+RetiredKeyNotice)
 		}
 		if replay := record.Replay; replay != nil {
 			fmt.Fprintf(writer, "Verified:\t%d signatures, %d versions, %d contributions\n", replay.SignatureCount, replay.VersionCount, replay.ContributionCount)

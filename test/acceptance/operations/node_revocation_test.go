@@ -195,6 +195,18 @@ func TestReceiptsVerifyAcrossRotationsWithEitherClusterFile(t *testing.T) {
 	clustertest.RequireFailure(t, "its key was retired", e.Directory, "verify", receipts[0])
 }
 
+func TestStatementMarksAnExportWithARetiredKey(t *testing.T) {
+	testprogram.RunInParallel(t)
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	export := e.saveOutput("ledger", "export")
+	require.False(t, clustertest.RequireJSON[verifyOutput](t, e.Directory, "statement", "--export", export).HasRetiredKey)
+	clustertest.RequireOutput(t, e.Directory, "node", "rotate-secret", "ledger", "--yes")
+	require.True(t, clustertest.RequireJSON[verifyOutput](t, e.Directory, "statement", "--export", export).HasRetiredKey)
+	_, stderr, err := clustertest.RunCommand(t, e.Directory, "statement", "--export", export)
+	require.NoError(t, err)
+	require.Contains(t, stderr, "retired, and possibly stolen")
+}
+
 func TestStoppedReplicaAdoptsTheSecretAndEarlierCodesEnd(t *testing.T) {
 	testprogram.RunInParallel(t)
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
