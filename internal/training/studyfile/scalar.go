@@ -57,20 +57,39 @@ func (d *duration) UnmarshalYAML(node *yaml.Node) error {
 // octalPattern matches the integers that have another value in YAML than in decimal.
 var octalPattern = regexp.MustCompile(`^[-+]?0[0_]*[1-7]_*[0-7][0-7_]*$`)
 
-// decodeLiterally decodes a valid document again, without the two readings of YAML that change a value silently:
-// the decoder omits Null from a list or a map, and reads 0600 as 384.
+// decodeLiterally decodes a valid document again, without the readings of YAML that change a value silently:
+// the decoder omits Null from a list or a map, reads 0600 as 384, and truncates 2.9 for an integer.
 func (d *definition) decodeLiterally(data []byte) error {
 	var document yaml.Node
 	if err := yaml.Unmarshal(data, &document); err != nil {
 		return err
 	}
 	markLiteralText(&document)
-	err := document.Decode(d)
+	if err := document.Decode(d); err != nil {
+		return replaceTypeError(err, "a number, without a leading zero")
+	}
+	replaceFractions(&document)
+	return replaceTypeError(document.Decode(new(definition)), "a whole number")
+}
+
+func replaceTypeError(err error, expected string) error {
 	if typeErr, ok := errors.AsType[*yaml.TypeError](err); ok {
 		line, _, _ := strings.Cut(typeErr.Errors[0], ":")
-		return fmt.Errorf("%s: expected a number, without a leading zero", line)
+		return fmt.Errorf("%s: expected %s", line, expected)
 	}
 	return err
+}
+
+// replaceFractions replaces each value that has a fractional part by infinity, which every type but an integer accepts.
+func replaceFractions(parent *yaml.Node) {
+	for i, node := range parent.Content {
+		var value float64
+		isKey := parent.Kind == yaml.MappingNode && i%2 == 0
+		if node.Tag == "!!float" && !isKey && node.Decode(&value) == nil && value != math.Trunc(value) {
+			node.Value = ".inf"
+		}
+		replaceFractions(node)
+	}
 }
 
 func markLiteralText(parent *yaml.Node) {

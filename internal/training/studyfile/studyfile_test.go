@@ -208,4 +208,10 @@ func TestNullAndLeadingZerosAreNotReadAsOtherValues(t *testing.T) {
 		_, err = loadModel("classes: [a, b], " + keys)
 		require.ErrorContains(t, err, "line 14: expected a number, without a leading zero")
 	}
+	for _, key := range []string{"epochs", "batch_size", "hidden_size", "seed"} {
+		_, err = loadModel("classes: [a, b], ranges: {x: [0, 1]}, " + key + ": 2.9")
+		require.ErrorContains(t, err, "line 14: expected a whole number")
+	}
+	_, err = loadModel("classes: [1.5, 2.5], ranges: {x: [0.5, 1.5]}, learning_rate: 0.25, epochs: 2.0")
+	require.NoError(t, err)
 }
