@@ -190,3 +190,25 @@ func TestStudyPublishesWhileAnySiteIsPartitioned(t *testing.T) {
 		}
 	}
 }
+
+// The other two reach only each other and one replica, so they are ready, and cannot stage a model.
+func TestStudyStaysWithTheOnlyAggregatorThatReachesMostReplicas(t *testing.T) {
+	e := newRunningExchange(t, options{patientCount: 12})
+	coordinatorName, _ := e.getCoordinatorAndPeer()
+	for _, p := range e.processes {
+		if p.name == coordinatorName {
+			continue
+		}
+		p.replicaIndex = 0
+		for _, name := range []string{coordinatorName, e.Replicas[1].Name, e.Replicas[2].Name} {
+			e.Network.BlockLink(p.name, name)
+			e.Network.BlockLink(name, p.name)
+		}
+	}
+	for endTime := e.GetElapsedTime() + 30*time.Second; e.GetElapsedTime() < endTime; {
+		startTime := e.GetElapsedTime()
+		e.waitForVersions(1)
+		require.Less(t, e.GetElapsedTime()-startTime, 2*roundDuration+10*time.Second)
+	}
+	e.Network.UnblockLinks()
+}

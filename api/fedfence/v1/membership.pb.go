@@ -159,7 +159,7 @@ type AggregatorPresence struct {
 	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	DeviceAddress string `protobuf:"bytes,3,opt,name=device_address,json=deviceAddress,proto3" json:"device_address,omitempty"`
-	// Set while the aggregator drains or cannot reach most other aggregators or most voters.
+	// Set while the aggregator drains or cannot reach most voters.
 	DeclinesCoordination bool `protobuf:"varint,4,opt,name=declines_coordination,json=declinesCoordination,proto3" json:"declines_coordination,omitempty"`
 	// Time since the heartbeat. Set by the leader.
 	AgeMs uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -174,7 +174,7 @@ type AggregatorPresence struct {
 	Encodings uint32 `protobuf:"varint,70,opt,name=encodings,proto3" json:"encodings,omitempty"`
 	// The ready aggregators whose peer ports this one cannot call.
 	UnreachablePeers []string `protobuf:"bytes,71,rep,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
-	// The studies whose rounds this aggregator has recently failed to publish.
+	// The studies whose rounds this aggregator has recently failed to publish, or all while it cannot reach most other aggregators.
 	DeclinedStudyIds []uint32 `protobuf:"varint,72,rep,packed,name=declined_study_ids,json=declinedStudyIds,proto3" json:"declined_study_ids,omitempty"`
 	// The aggregators that answer this one, but whose sums it has recently failed to collect.
 	SlowPeers []string `protobuf:"bytes,73,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`

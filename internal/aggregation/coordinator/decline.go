@@ -20,7 +20,7 @@ const (
 	declinedRoundCount, minDeclineTime = 4, time.Minute
 )
 
-// suspendCoordination declines coordination for resignationTime.
+// suspendCoordination declines every study for resignationTime. An aggregator that cannot coordinate at all still ranks below it.
 func (c *Coordinator) suspendCoordination() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -28,9 +28,12 @@ func (c *Coordinator) suspendCoordination() {
 }
 
 // HasSuccessor reports whether another ready aggregator is eligible to coordinate.
-func (c *Coordinator) HasSuccessor() bool {
+func (c *Coordinator) HasSuccessor() bool { return c.hasStudySuccessor(0) }
+
+// hasStudySuccessor is HasSuccessor without the aggregators that decline the study.
+func (c *Coordinator) hasStudySuccessor(studyID uint32) bool {
 	return slices.ContainsFunc(c.config.View.GetPresence().ListReady(), func(peer view.Peer) bool {
-		return peer.Name != c.config.Name && !peer.DeclinesCoordination
+		return peer.Name != c.config.Name && !peer.DeclinesCoordination && !slices.Contains(peer.DeclinedStudyIDs, studyID)
 	})
 }
 
@@ -96,5 +99,8 @@ func (c *Coordinator) fillDeclines(presence *fedfencev1.AggregatorPresence, now 
 			c.declineEndTimes[studyID] = now
 		}
 	}
-	presence.DeclinesCoordination, presence.DeclinedStudyIds = c.retired || now.Before(c.declineUntil), slices.Sorted(maps.Keys(c.declineEndTimes))
+	presence.DeclinesCoordination, presence.DeclinedStudyIds = c.retired, slices.Sorted(maps.Keys(c.declineEndTimes))
+	if now.Before(c.declineUntil) {
+		presence.DeclinedStudyIds = c.config.View.ListLiveStudyIDs()
+	}
 }

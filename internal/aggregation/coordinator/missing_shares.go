@@ -38,7 +38,7 @@ func (p *publication) awaitsUnlistedAggregators(presence view.Presence) bool {
 func (p *publication) checkMissingShares(startTime time.Time, hasMissingUpdates bool) error {
 	c := p.collection
 	if count := c.countUnreachable(); 2*count > c.readyCount && p.getRemainingMs() > 2*publicationReserveMs && !p.hasStalledSince(startTime) {
-		if p.suspendCoordination(); p.HasSuccessor() {
+		if p.suspendCoordination(); p.hasStudySuccessor(p.studyID) {
 			return fmt.Errorf("resigned: %d of %d ready aggregators did not answer", count, c.readyCount)
 		}
 	}

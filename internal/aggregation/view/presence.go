@@ -26,9 +26,9 @@ type Peer struct {
 	ProcessID uint64
 	// IsDraining is set while the aggregator hands its updates over before it stops.
 	IsDraining bool
-	// DeclinesCoordination is set while the aggregator drains or has resigned.
+	// DeclinesCoordination is set while the aggregator drains or cannot reach most voters.
 	DeclinesCoordination bool
-	// DeclinedStudyIDs are the studies that it has recently failed to publish.
+	// DeclinedStudyIDs are the studies that it has recently failed to publish, or all after a resignation.
 	DeclinedStudyIDs []uint32
 	// SlowPeerNames are the aggregators whose sums it has recently failed to collect.
 	SlowPeerNames []string
