@@ -285,7 +285,9 @@ type LogRecord struct {
 	// Last record of a segment: the next segment is durable.
 	Continued bool `protobuf:"varint,7,opt,name=continued,proto3" json:"continued,omitempty"`
 	// The watermark file was durable before this record, so its absence is damage.
-	HasWatermark  bool `protobuf:"varint,8,opt,name=has_watermark,json=hasWatermark,proto3" json:"has_watermark,omitempty"`
+	HasWatermark bool `protobuf:"varint,8,opt,name=has_watermark,json=hasWatermark,proto3" json:"has_watermark,omitempty"`
+	// The writer's clock before it appended the record. A later change time of the segment reveals a later write.
+	WriteTimeNs   int64 `protobuf:"fixed64,9,opt,name=write_time_ns,json=writeTimeNs,proto3" json:"write_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *LogRecord) GetHasWatermark() bool {
 		return x.HasWatermark
 	}
 	return false
+}
+
+func (x *LogRecord) GetWriteTimeNs() int64 {
+	if x != nil {
+		return x.WriteTimeNs
+	}
+	return 0
 }
 
 type SegmentHeader struct {
@@ -469,7 +478,7 @@ const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
 	"\x11membership_change\x18\x03 \x01(\bR\x10membershipChange\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x93\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb7\x03\n" +
 	"\tLogRecord\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fedfence.peer.v1.SegmentHeaderR\x06header\x12)\n" +
 	"\x10file_fingerprint\x18\x02 \x01(\x06R\x0ffileFingerprint\x126\n" +
@@ -479,7 +488,8 @@ const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"hard_state\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.HardStateR\thardState\x12\x1c\n" +
 	"\tcontinued\x18\a \x01(\bR\tcontinued\x12#\n" +
-	"\rhas_watermark\x18\b \x01(\bR\fhasWatermark\"\xd1\x01\n" +
+	"\rhas_watermark\x18\b \x01(\bR\fhasWatermark\x12\"\n" +
+	"\rwrite_time_ns\x18\t \x01(\x10R\vwriteTimeNs\"\xd1\x01\n" +
 	"\rSegmentHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fallocated_bytes\x18\x02 \x01(\x04R\x0eallocatedBytes\x12@\n" +

@@ -113,12 +113,11 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.blockingReason = "waiting for more replicas: the data directory of another replica is a copy"
 	case c.recovery.knownIndex > result.bestEntry.GetIndex() && !result.isComplete || c.recovery.knownPosition > result.maxPosition:
 		result.blockingReason = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
-	case !result.isComplete && c.recovery.archiveEnd != nil && *c.recovery.archiveEnd > result.maxPosition:
-		result.blockingReason = fmt.Sprintf("waiting for more replicas: the log archive has position %d, beyond every reachable log", *c.recovery.archiveEnd)
-	case !result.isComplete && c.recovery.archiveEnd == nil && c.config.HasLogArchive && c.tickCount < archiveTimeoutTicks:
-		result.blockingReason = "waiting briefly for the log archive or for more replicas"
 	case elapsed < evidenceDelay, !result.isComplete && result.activeVoterCount >= quorum && elapsed < electionDelay:
 		result.blockingReason = "waiting briefly for a leader or for more replicas"
+	}
+	if result.blockingReason == "" && (!result.isComplete || c.isCopyOfSingleVoter()) {
+		result.blockingReason = c.compareWithArchive(result.maxPosition)
 	}
 	if !result.isComplete && result.activeVoterCount < quorum && result.term > 1 {
 		// An absent replica may have later terms, which a rolled-back voter has forgotten. Raft would take the entries
@@ -127,6 +126,17 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.term = max(result.term, uint64(max(c.wallTimeMs, 0)/1000))
 	}
 	return result.coldStart
+}
+
+// compareWithArchive returns a blockingReason if the log archive has a record beyond maxPosition, or may still answer.
+func (c *Core) compareWithArchive(maxPosition uint64) string {
+	switch end := c.recovery.archiveEnd; {
+	case end == nil && c.config.HasLogArchive && c.tickCount < archiveTimeoutTicks:
+		return "waiting briefly for the log archive or for more replicas"
+	case end != nil && *end > maxPosition:
+		return fmt.Sprintf("waiting for more replicas: the log archive has position %d, beyond every reachable log", *end)
+	}
+	return ""
 }
 
 // findAbsentKnownMember returns a name of KnownMemberNames that is neither in the membership nor reachable, or "".

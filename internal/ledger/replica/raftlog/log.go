@@ -3,7 +3,7 @@
 // The log is a sequence of zero-filled segment files. An append overwrites and syncs
 // a segment, and then the watermark file. The watermark distinguishes a damaged last
 // record, which may have been acknowledged, from a torn write, which was not.
-// The seal, an empty frame after the last record, shows that the watermark's write has ended. The next
+// The seal, an empty frame after the last record, shows that the watermark is synced. The next
 // append overwrites it. Earlier releases, to which a replica can return during an upgrade, read only the seal.
 package raftlog
 
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,13 +80,14 @@ type segment struct {
 	previousIndex uint64
 }
 
-// AppendRecord makes record durable.
+// AppendRecord sets the WriteTimeNs of record, and makes it durable.
 func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 	if l.offset >= l.options.SegmentBytes {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
+	record.WriteTimeNs = time.Now().UnixNano()
 	if err := l.writeRecord(record); err != nil {
 		return err
 	}

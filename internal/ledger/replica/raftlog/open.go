@@ -123,6 +123,7 @@ type segmentTail struct {
 	fingerprint uint64
 	continued   bool
 	isSealed    bool
+	writeTimeNs int64
 }
 
 func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, err error) {
@@ -155,7 +156,7 @@ func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, er
 		if record.FileFingerprint != 0 {
 			tail.fingerprint = record.FileFingerprint
 		}
-		tail.continued = record.Continued
+		tail.continued, tail.writeTimeNs = record.Continued, record.WriteTimeNs
 	}
 	_, tail.isSealed = decodeFrame(data, number, endOffset)
 	l.offset = endOffset
@@ -171,7 +172,7 @@ func (l *Log) resumeSegment(tail segmentTail, durableEnd *watermark) error {
 	if err != nil {
 		return err
 	}
-	isOverwritten, err := l.detectOverwrite(durableEnd, tail.isSealed)
+	isOverwritten, err := l.detectOverwrite(durableEnd, tail)
 	if err != nil {
 		return err
 	}

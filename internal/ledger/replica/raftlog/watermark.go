@@ -17,7 +17,7 @@ const (
 	watermarkName = "watermark"
 	// changeTimeToleranceNs is how much later than its writer's clock a write may set the change time.
 	changeTimeToleranceNs = int64(20 * time.Millisecond)
-	// unsealedToleranceNs is added to it if a crash may have prevented the repetition of a delayed write.
+	// unsealedToleranceNs is added to it if a crash has interrupted the last append.
 	unsealedToleranceNs = int64(time.Minute)
 )
 
@@ -65,14 +65,16 @@ func (l *Log) checkWatermark() (*watermark, error) {
 
 // detectOverwrite reports whether another program has replaced the log's content in place.
 // Without a watermark, that shows only if it also restored the modification time.
-func (l *Log) detectOverwrite(w *watermark, isSealed bool) (bool, error) {
-	if w == nil {
-		id, err := l.options.GetFileID(l.getSegmentPath(l.getSegmentNumber()))
-		return id.ChangeTimeNs > id.ModificationTimeNs+changeTimeToleranceNs, err
+func (l *Log) detectOverwrite(w *watermark, tail segmentTail) (bool, error) {
+	segmentID, err := l.options.GetFileID(l.getSegmentPath(l.getSegmentNumber()))
+	if err != nil || w == nil {
+		return segmentID.ChangeTimeNs > segmentID.ModificationTimeNs+changeTimeToleranceNs, err
 	}
+	// A crash can follow a delayed write of the watermark, and a power loss can keep that write's time without its data.
+	// Neither writes the segment after its last record. A restore that removes records does.
 	writeTimeNs := w.WriteTimeNs
-	if !isSealed && w.Offset == uint64(l.offset) {
-		writeTimeNs += unsealedToleranceNs
+	if lastTimeNs := max(writeTimeNs, tail.writeTimeNs); !tail.isSealed && segmentID.ChangeTimeNs <= lastTimeNs+changeTimeToleranceNs {
+		writeTimeNs = lastTimeNs + unsealedToleranceNs
 	}
 	id, err := l.options.GetFileID(l.getPath(watermarkName))
 	return id.ChangeTimeNs > min(id.ModificationTimeNs, writeTimeNs)+changeTimeToleranceNs, err
@@ -93,11 +95,11 @@ func (l *Log) openWatermark() (err error) {
 // advanceWatermark must follow the sync of the records. One sync for both would let a torn record look damaged.
 func (l *Log) advanceWatermark() error {
 	err := l.writeWatermark(0)
-	if err == nil && l.file != nil {
-		_, err = l.writeFrame(l.file, l.getSegmentNumber(), l.offset, nil)
-	}
 	if err == nil {
 		err = l.watermarkFile.SyncData()
+	}
+	if err == nil && l.file != nil {
+		_, err = l.writeFrame(l.file, l.getSegmentNumber(), l.offset, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("write raft log watermark: %w", err)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -161,5 +162,75 @@ func TestCrashAfterDelayedWatermarkWriteIsNoOverwrite(t *testing.T) {
 		}
 		require.ErrorIs(t, err, errorfs.ErrInjected)
 		require.False(t, reopenLog(t, options).Identity.RollbackSuspected)
+	}
+}
+
+// interruptAppend fails the first operation of kind on the watermark's file during an append, and returns the files' content afterwards.
+func interruptAppend(t *testing.T, options Options, kind errorfs.OpKind) (contents map[string][]byte) {
+	failing, isAppending := options, false
+	failing.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isAppending && op.Kind == kind && filepath.Base(op.Path) == watermarkName {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	log, _, err := Open(failing, "ledger-0")
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	isAppending = true
+	require.ErrorIs(t, errors.Join(log.AppendRecord(newEntryRecord(1, 2, 10)), log.Close()), errorfs.ErrInjected)
+	contents = map[string][]byte{}
+	for _, path := range []string{log.getSegmentPath(log.getSegmentNumber()), log.getPath(watermarkName)} {
+		contents[path], err = os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	return contents
+}
+
+// newTimedOptions gives each file the time of its last write on the clock of package synctest.
+func newTimedOptions(t *testing.T) (options Options, changeTimes map[string]time.Time) {
+	options, changeTimes = newMemoryOptions(vfs.Default), map[string]time.Time{}
+	options.Directory = t.TempDir()
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			changeTimes[op.Path] = time.Now()
+		}
+		return nil
+	}))
+	options.GetFileID = func(path string) (FileID, error) {
+		if changeTimes[path].IsZero() {
+			return FileID{}, nil
+		}
+		return FileID{ChangeTimeNs: changeTimes[path].UnixNano(), ModificationTimeNs: changeTimes[path].UnixNano()}, nil
+	}
+	return options, changeTimes
+}
+
+// A file system may journal the change time of a write whose data it then loses.
+func TestPowerLossBeforeTheWatermarkIsSyncedIsNoOverwrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, changeTimes := newTimedOptions(t)
+		reopenLog(t, options, newEntryRecord(1, 1, 10))
+		interruptAppend(t, options, errorfs.OpFileWriteAt)
+		time.Sleep(time.Second)
+		changeTimes[filepath.Join(options.Directory, watermarkName)] = time.Now()
+		require.False(t, reopenLog(t, options).Identity.RollbackSuspected)
+	})
+}
+
+func TestRestoreOfACopyFromAnInterruptedAppendIsSuspected(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		synctest.Test(t, func(t *testing.T) {
+			options, changeTimes := newTimedOptions(t)
+			reopenLog(t, options, newEntryRecord(1, 1, 10))
+			contents := interruptAppend(t, options, kind)
+			require.False(t, reopenLog(t, options, newEntryRecord(1, 3, 10)).Identity.RollbackSuspected)
+			time.Sleep(time.Second)
+			for path, data := range contents {
+				overwriteBytes(t, path, 0, data)
+				changeTimes[path] = time.Now()
+			}
+			require.True(t, reopenLog(t, options).Identity.RollbackSuspected)
+		})
 	}
 }
