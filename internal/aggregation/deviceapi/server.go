@@ -94,6 +94,7 @@ type server struct {
 	Config
 	ctx             context.Context
 	uploadBudget    *admission.Budget
+	studyUsage      studyUsage
 	mandateUploads  *admission.KeyedLimit[mandateKey]
 	connectionLimit int
 	retryLimiter    *rate.Limiter

@@ -93,3 +93,30 @@ func TestSlowUploadYieldsItsMemoryOnceItsRoundHasEnded(t *testing.T) {
 	code, _ := next.receiveResponse(t)
 	require.Empty(t, code)
 }
+
+func TestSlowUploadYieldsItsMemoryToAnotherStudy(t *testing.T) {
+	t.Parallel()
+	const unsentSize = 1 << 20
+	dial, request := startServer(t), formatUpload(1, maxUploadSize*3/4)
+	slow, next := dial(t), dial(t)
+	slow.sendText(t, request[:len(request)-unsentSize])
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = slow.Write(make([]byte, 100))
+		}
+	}()
+	next.sendText(t, formatRequest(protocol.UploadPath, strings.Repeat("u", maxUploadSize)))
+	code, _ := next.receiveResponse(t)
+	require.Empty(t, code)
+}
+
+func TestOnlyAStudyWithFarMoreMemoryThanAWaitingOneExceedsItsShare(t *testing.T) {
+	var usage studyUsage
+	usage.addUsage(1, 100, 1)
+	usage.addUsage(2, 50, 1)
+	usage.addUsage(3, 10, 0)
+	require.False(t, usage.exceedsShare(1))
+	usage.addUsage(3, 0, 1)
+	require.True(t, usage.exceedsShare(1))
+	require.False(t, usage.exceedsShare(3))
+}

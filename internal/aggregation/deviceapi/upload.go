@@ -15,6 +15,8 @@ import (
 const (
 	// budgetTimeout is how long an upload waits for a block before it is refused.
 	budgetTimeout = 10 * time.Second
+	// uploadLeaseTime is how long an upload keeps its memory although another study needs it. It is well below budgetTimeout.
+	uploadLeaseTime = 3 * time.Second
 	// maxUploadsPerMandate keeps one patient from filling the budget. It allows for attempts that a broken link left behind.
 	maxUploadsPerMandate = 4
 	// maxReceiveWindowSize is what a link of 400 Mbit/s delivers between two polls.
@@ -58,8 +60,19 @@ type mandateKey struct {
 // uploadHolder also yields the memory of an upload that can no longer be accepted, because its round or its mandate has ended.
 type uploadHolder struct {
 	*session
-	prefix   []byte
-	bodySize int
+	prefix    []byte
+	bodySize  int
+	studyID   uint32
+	startTime time.Time
+}
+
+// EvictIfExpired implements admission.LeaseHolder, so that one study's slow uploads do not stop another study.
+func (h uploadHolder) EvictIfExpired() bool {
+	if time.Since(h.startTime) < uploadLeaseTime || !h.studyUsage.exceedsShare(h.studyID) {
+		return false
+	}
+	h.conn.EvictConnection()
+	return true
 }
 
 func (h uploadHolder) EvictIfStalled() bool {
@@ -77,7 +90,7 @@ func (s *session) receiveLargeUpload(buffers *requestBuffers) *protocol.Refusal 
 		return round.RefuseOverload()
 	}
 	defer s.mandateUploads.Release(mandate, 1)
-	holder := uploadHolder{s, bytes.Clone(buffers.body), len(buffers.body) + buffers.unreadSize}
+	holder := uploadHolder{s, bytes.Clone(buffers.body), len(buffers.body) + buffers.unreadSize, header.Study, time.Now()}
 	reservation := s.uploadBudget.NewReservation(holder, int64(buffers.unreadSize))
 	defer reservation.Release()
 	// The socket of an upload that waits for the budget must not buffer it instead.
@@ -86,23 +99,27 @@ func (s *session) receiveLargeUpload(buffers *requestBuffers) *protocol.Refusal 
 	}
 	payload := s.Retention.NewBuffer()
 	defer payload.ReleaseBlocks()
-	if refusal := s.readPayload(buffers, reservation, header.Payload, payload); refusal != nil {
+	refusal := s.readPayload(buffers, reservation, &header, payload)
+	if s.studyUsage.addUsage(header.Study, -payload.GetSize(), 0); refusal != nil {
 		return refusal
 	}
 	return s.Handler.HandleParsedUpload(&header, payload)
 }
 
-// readPayload appends prefix and the rest of the body to payload. It takes each block only when the previous one is full.
-func (s *session) readPayload(buffers *requestBuffers, reservation *admission.Reservation, prefix []byte, payload *retention.Buffer) *protocol.Refusal {
-	for ; buffers.unreadSize > 0; prefix = nil {
+// readPayload appends the payload's prefix in header and the rest of the body to payload. It takes each block only when the previous one is full.
+func (s *session) readPayload(buffers *requestBuffers, reservation *admission.Reservation, header *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	for prefix := header.Payload; buffers.unreadSize > 0; prefix = nil {
 		if !reservation.TryGrow(retention.BlockSize) {
 			ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
+			s.studyUsage.addUsage(header.Study, 0, 1)
 			err := reservation.Grow(ctx, retention.BlockSize)
+			s.studyUsage.addUsage(header.Study, 0, -1)
 			if cancel(); err != nil {
 				return round.RefuseOverload()
 			}
 		}
 		part := payload.AppendPart(min(len(prefix)+buffers.unreadSize, retention.BlockSize))
+		s.studyUsage.addUsage(header.Study, len(part), 0)
 		if refusal := buffers.readBody(part[copy(part, prefix):]); refusal != nil {
 			return refusal
 		}
