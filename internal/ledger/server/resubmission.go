@@ -37,28 +37,40 @@ func (s *server) resubmitRevocations(ctx context.Context, records []*fedfencev1.
 		return err
 	}
 	var acceptedCount, rejectedCount atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(maxRelayCount)
-	for _, record := range records {
-		group.Go(func() error {
-			if isNeeded, err := s.ledger.NeedsResubmission(record); !isNeeded {
-				return err
-			}
-			rejection, err := s.submitRevocation(ctx, record.GetCommand())
-			if rejection != nil {
-				rejectedCount.Add(1)
-				s.logger.Error("the majority rejected a revocation from this replica's earlier log", "earlier_position", record.GetPosition(), "error", rejection)
-			} else if err == nil {
-				acceptedCount.Add(1)
-			}
+	err := runInRecordOrder(records, func(record *fedfencev1.Record) error {
+		if isNeeded, err := s.ledger.NeedsResubmission(record); !isNeeded {
 			return err
-		})
-	}
-	err := group.Wait()
+		}
+		rejection, err := s.submitRevocation(ctx, record.GetCommand())
+		if rejection != nil {
+			rejectedCount.Add(1)
+			s.logger.Error("the majority rejected a revocation from this replica's earlier log", "earlier_position", record.GetPosition(), "error", rejection)
+		} else if err == nil {
+			acceptedCount.Add(1)
+		}
+		return err
+	})
 	if acceptedCount.Load()+rejectedCount.Load() > 0 {
 		s.logger.Warn("resubmitted revocations that the majority lacked", "accepted_count", acceptedCount.Load(), "rejected_count", rejectedCount.Load())
 	}
 	return err
+}
+
+// runInRecordOrder runs consecutive signed writes concurrently. Any other command may change a key or
+// a credential, so it runs alone, and only if the earlier records have succeeded.
+func runInRecordOrder(records []*fedfencev1.Record, run func(*fedfencev1.Record) error) error {
+	var signedWrites errgroup.Group
+	signedWrites.SetLimit(maxRelayCount)
+	for _, record := range records {
+		if statemachine.GetSignedWrite(record.GetCommand()) != nil {
+			signedWrites.Go(func() error { return run(record) })
+		} else if err := signedWrites.Wait(); err != nil {
+			return err
+		} else if err := run(record); err != nil {
+			return err
+		}
+	}
+	return signedWrites.Wait()
 }
 
 // submitRevocation returns a final rejection, or an error after which the call must be repeated.

@@ -23,6 +23,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // volumeCluster keeps each log and ledger in memory, where a copy has the original's metadata, as a volume snapshot does.
@@ -83,25 +84,35 @@ func (c *volumeCluster) copyVolume(index int) *vfs.MemFS {
 	return c.volumes[index].CrashClone(vfs.CrashCloneCfg{})
 }
 
-// rollBackRevocations has ledger-0 and ledger-1 acknowledge the patients' revocations. It then stops
-// all nodes, and starts ledger-1 from an earlier snapshot, and ledger-2, which was down meanwhile.
+// rollBackRevocations is rollBackWrites for the patients' revocations.
 func (c *volumeCluster) rollBackRevocations(patients ...testPatient) (lastReceipt *fedfencev1.Receipt) {
+	c.rollBackWrites(func() uint64 {
+		for _, patient := range patients {
+			revocation := patient.signRevocation()
+			c.waitUntil(func() bool {
+				receipt, err := c.sendWrite(0, revocation)
+				lastReceipt = receipt
+				return err == nil
+			})
+		}
+		return lastReceipt.GetPosition()
+	})
+	return lastReceipt
+}
+
+// rollBackWrites has ledger-0 and ledger-1 acknowledge the writes of sendWrites, which returns the position that an archive must reach.
+// It then stops all nodes, and starts ledger-1 from an earlier snapshot, and ledger-2, which was down meanwhile.
+func (c *volumeCluster) rollBackWrites(sendWrites func() uint64) {
 	c.waitUntilServing(1)
 	c.stopFuncs[2]()
 	snapshot := c.copyVolume(1)
-	for _, patient := range patients {
-		revocation := patient.signRevocation()
-		c.waitUntil(func() bool {
-			receipt, err := c.sendWrite(0, revocation)
-			lastReceipt = receipt
-			return err == nil
-		})
-	}
+	position := sendWrites()
+	c.waitUntilServing(0) // A follower can answer before it has learned of the commit.
 	if c.archive != nil {
 		// A slow archive is detached, and then a receipt does not wait for it.
 		c.waitUntil(func() bool {
 			lastPosition, _ := c.archive.FindLastPosition(c.ctx, 0)
-			return lastPosition >= lastReceipt.GetPosition()
+			return lastPosition >= position
 		})
 	}
 	c.stopFuncs[0]()
@@ -109,7 +120,6 @@ func (c *volumeCluster) rollBackRevocations(patients ...testPatient) (lastReceip
 	c.volumes[1] = snapshot
 	c.startOnVolume(1)
 	c.startOnVolume(2)
-	return lastReceipt
 }
 
 func (c *volumeCluster) getLastMandateState(patient testPatient) (state fedfencev1.MandateState) {
@@ -188,4 +198,27 @@ func TestReturningReplicaResubmitsRevocationsThatTheMajorityLacks(t *testing.T) 
 	})
 	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_ACTIVE, c.getLastMandateState(renewing), "the later grant must win")
 	require.EqualValues(t, 1, c.countDivergedLedgers(0))
+}
+
+func TestReturningReplicaResubmitsRegistrarsCommandsInOrder(t *testing.T) {
+	const rotationCount = 5
+	c := startVolumeCluster(t, false)
+	rotated, revoked := c.addParticipant(), c.addParticipant()
+	c.rollBackWrites(func() uint64 {
+		registrar := c.connectAs(pki.RoleRegistrar, 0)
+		for range rotationCount {
+			request := &fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: rotated.id[:], PublicKey: c.newPatient(protocol.Ed25519).key.PublicKey()}
+			c.waitUntil(func() bool { _, err := registrar.RotatePatientKey(c.ctx, request); return err == nil })
+		}
+		revocation := &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: revoked.id[:]}
+		c.waitUntil(func() bool { _, err := registrar.RevokePatient(c.ctx, revocation); return err == nil })
+		return 0
+	})
+	c.waitUntilServing(1)
+	c.startOnVolume(0)
+	c.waitUntil(func() bool { return c.getLastMandateState(revoked) == fedfencev1.MandateState_MANDATE_STATE_REVOKED })
+	c.waitUntil(func() bool {
+		audit, _ := c.connectAs(pki.RoleAuditor, 1).GetAudit(c.ctx, &fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: rotated.id[:]}})
+		return audit.GetKeyGeneration() == 1+rotationCount
+	})
 }

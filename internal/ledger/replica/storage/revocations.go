@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -34,9 +35,8 @@ func isSignedRevocation(command *v1.Command) bool {
 	return command.GetRevocation() != nil || command.GetDeviceRemoval() != nil
 }
 
-// isStaffRevocation omits a rotation without a key generation, which could undo a later one.
 func isStaffRevocation(command *v1.Command) bool {
-	return command.GetRegistrarRevoke() != nil || command.GetRotateKey().GetKeyGeneration() != 0 || command.GetRevokeCredential() != nil
+	return command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRevokeCredential() != nil
 }
 
 // saveUncommittedRevocations covers the entries whose commit this replica did not record before it stopped. Most were
@@ -48,12 +48,12 @@ func (s *Storage) saveUncommittedRevocations(content *raftlog.Content) error {
 		decoded, _ := core.DecodeEntry(entry) // RunApplyTask reports the error if the entry commits.
 		state.TimeMs = max(state.TimeMs, decoded.TimeMs)
 		for _, command := range decoded.Commands {
-			if isSignedRevocation(command) || isStaffRevocation(command) && command.GetValidity().GetExpiryMs() != 0 {
+			if isSignedRevocation(command) || isStaffRevocation(command) && (command.GetValidity().GetExpiryMs() != 0 || command.GetCodeConditions() != nil) {
 				records = append(records, &v1.Record{FormatVersion: state.ClusterVersion, TimeMs: state.TimeMs, Command: command})
 			}
 		}
 	}
-	return s.saveRevocations(records)
+	return s.saveRevocations("uncommitted", records)
 }
 
 // saveDivergedRevocations reads the ledger that the previous run passed to MarkDiverged, if any, and closes it again.
@@ -72,10 +72,10 @@ func (s *Storage) saveDivergedRevocations() error {
 	if err != nil {
 		s.options.Logger.Error("the earlier revocations of the diverged ledger are unreadable", "error", err)
 	}
-	return s.saveRevocations(records)
+	return s.saveRevocations("committed", records)
 }
 
-// listLastRevocations returns them in position order, also with an error. They were committed, so they do not expire.
+// listLastRevocations returns them in position order, also with an error.
 func listLastRevocations(ledger *statemachine.Ledger) (revocations []*v1.Record, err error) {
 	for position, scannedBytes := ledger.GetState().Position, 0; position > 0 && scannedBytes < maxScannedBytes && err == nil; {
 		afterPosition := position - min(position, scanPageLength)
@@ -83,7 +83,7 @@ func listLastRevocations(ledger *statemachine.Ledger) (revocations []*v1.Record,
 		records, err = ledger.ListRecords(afterPosition, position, maxScannedBytes)
 		for _, record := range slices.Backward(records) {
 			if scannedBytes += proto.Size(record); isSignedRevocation(record.Command) || isStaffRevocation(record.Command) {
-				record.Command.Validity = nil
+				prepareResubmission(record)
 				revocations = append(revocations, record)
 			}
 		}
@@ -93,8 +93,19 @@ func listLastRevocations(ledger *statemachine.Ledger) (revocations []*v1.Record,
 	return revocations, err
 }
 
-// saveRevocations names the file by its hash, so that a repeated start adds no copy.
-func (s *Storage) saveRevocations(records []*v1.Record) error {
+// prepareResubmission removes the expiries of a committed command, and keeps a key replacement from undoing a later one.
+func prepareResubmission(record *v1.Record) {
+	command := record.Command
+	if command.Validity = nil; command.CodeConditions != nil {
+		command.CodeConditions.ExpiryMs = math.MaxInt64
+	}
+	if rotation := command.GetRotateKey(); rotation != nil {
+		rotation.KeyGeneration = record.KeyGeneration
+	}
+}
+
+// saveRevocations names the file by its hash, so that a repeated start adds no copy. namePrefix orders the resubmission.
+func (s *Storage) saveRevocations(namePrefix string, records []*v1.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -108,7 +119,7 @@ func (s *Storage) saveRevocations(records []*v1.Record) error {
 	if err != nil {
 		return err
 	}
-	return writer.WriteFile(s.options.getPath(revocationDirectoryName, fmt.Sprintf("%x%s", sha256.Sum256(data.Bytes()), revocationFileSuffix)), data.Bytes())
+	return writer.WriteFile(s.options.getPath(revocationDirectoryName, fmt.Sprintf("%s-%x%s", namePrefix, sha256.Sum256(data.Bytes()), revocationFileSuffix)), data.Bytes())
 }
 
 // DrainSavedRevocations passes each file of revocations that Open has saved to resubmit, and deletes it unless that fails.
@@ -118,6 +129,7 @@ func (s *Storage) DrainSavedRevocations(resubmit func([]*v1.Record) error) error
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	slices.Sort(names)
 	for _, name := range names {
 		if !strings.HasSuffix(name, revocationFileSuffix) {
 			continue
@@ -144,7 +156,7 @@ func (s *Storage) readRevocations(path string) (records []*v1.Record, _ error) {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	if hash := sha256.Sum256(data); s.options.FS.PathBase(path) != fmt.Sprintf("%x%s", hash, revocationFileSuffix) {
+	if hash := sha256.Sum256(data); !strings.HasSuffix(path, fmt.Sprintf("%x%s", hash, revocationFileSuffix)) {
 		return nil, fmt.Errorf("%s is damaged: its hash is %x", path, hash)
 	}
 	for reader := bytes.NewReader(data); reader.Len() > 0; {

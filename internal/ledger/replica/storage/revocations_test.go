@@ -2,6 +2,7 @@ package storage
 
 import (
 	"io"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,4 +61,14 @@ func TestDivergedLedgerSavesItsRevocationsBeforeTheQuarantine(t *testing.T) {
 	require.Zero(t, restarted.GetLedger().GetState().Position)
 	require.Equal(t, 1, restarted.CountDivergedLedgers())
 	requireSavedCommands(t, restarted, first, last)
+}
+
+func TestCommittedKeyReplacementKeepsItsGenerationButNoExpiry(t *testing.T) {
+	record := &v1.Record{KeyGeneration: 3, Command: &v1.Command{
+		Kind: &v1.Command_RotateKey{RotateKey: new(v1.RotateKey)}, Validity: &v1.Validity{ExpiryMs: 1}, CodeConditions: &v1.CodeConditions{ExpiryMs: 1, ClosureCount: 2},
+	}}
+	prepareResubmission(record)
+	require.True(t, proto.Equal(&v1.Command{
+		Kind: &v1.Command_RotateKey{RotateKey: &v1.RotateKey{KeyGeneration: 3}}, CodeConditions: &v1.CodeConditions{ExpiryMs: math.MaxInt64, ClosureCount: 2},
+	}, record.Command), record.Command)
 }
