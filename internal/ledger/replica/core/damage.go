@@ -21,26 +21,36 @@ type latentDamage struct {
 	isFound bool
 	// dispensableTicks counts the consecutive ticks in which isDispensable was true.
 	dispensableTicks int
-	nextTransferAt   time.Duration
+	// proofIndex was not applied when those ticks began. A probe needs no disk, so the other voters must apply it.
+	proofIndex     uint64
+	nextTransferAt time.Duration
 }
 
 // ReportDamage records that a stored file is damaged. The replica is then no longer given the leadership.
 func (c *Core) ReportDamage() { c.damage.isFound, c.placement.isStopping = true, true }
 
 // CanDiscardData reports whether the host may stop a replica with reported damage, and quarantine its data.
-func (c *Core) CanDiscardData() bool { return c.damage.dispensableTicks >= discardDelayTicks }
+func (c *Core) CanDiscardData() bool {
+	return c.damage.dispensableTicks >= discardDelayTicks && c.isDispensable(c.damage.proofIndex)
+}
 
-// isDispensable reports whether the other active voters are a majority. Of several damaged voters, the one with the lowest name goes first.
-func (c *Core) isDispensable() bool {
+// isDispensable reports whether the other active voters that have a working disk and have applied minIndex are a majority.
+// Of several damaged voters, the one with the lowest name goes first. Without space for a snapshot, this replica could not rejoin.
+func (c *Core) isDispensable(minIndex uint64) bool {
 	voterCount := 0
 	for _, member := range c.latestMembership.members {
-		if status := c.getFreshStatus(c.findPeer(member.Name)); member.Voter && status.GetActive() && status.RaftId == member.RaftId {
-			if voterCount++; status.DataDamaged && member.Name < c.name {
-				return false
-			}
+		status := c.getFreshStatus(c.findPeer(member.Name))
+		if !member.Voter || !status.GetActive() || status.RaftId != member.RaftId {
+			continue
+		}
+		if status.DataDamaged && member.Name < c.name {
+			return false
+		}
+		if !status.WriteSlow && status.AppliedIndex >= minIndex {
+			voterCount++
 		}
 	}
-	return 2*voterCount > c.latestMembership.countVotingMembers()
+	return !c.isDiskReserved && 2*voterCount > c.latestMembership.countVotingMembers()
 }
 
 func (c *Core) tickDamage() {
@@ -48,7 +58,10 @@ func (c *Core) tickDamage() {
 	if !d.isFound {
 		return
 	}
-	if d.dispensableTicks++; !c.isDispensable() {
+	if d.dispensableTicks == 0 {
+		d.proofIndex = max(c.applies.appliedIndex, c.recovery.knownIndex) + 1
+	}
+	if d.dispensableTicks++; !c.isDispensable(0) {
 		d.dispensableTicks = 0
 	}
 	// A leader would have to send its damaged state to the replica that goes first.

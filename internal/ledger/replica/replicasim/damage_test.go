@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 )
 
@@ -45,5 +46,21 @@ func TestDamagedReplicaKeepsItsDataWhileTheMajorityNeedsIt(t *testing.T) {
 		s.RunFor(20 * time.Second)
 		require.False(t, s.Replicas[0].CanDiscardData())
 		s.enrollPatients(s.Replicas[0], 1)
+	})
+}
+
+func TestDamagedReplicaKeepsItsDataBesideAStalledDisk(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		damaged, stalled := replicas[1], replicas[2]
+		stalled.DiskStalled = true
+		damaged.ReportDamage()
+		for range 400 {
+			s.RunFor(core.TickInterval)
+			require.False(t, damaged.CanDiscardData())
+		}
+		s.enrollPatients(damaged, 1)
+		stalled.DiskStalled = false
+		s.waitUntil(time.Minute, damaged.CanDiscardData)
 	})
 }
