@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -390,9 +392,17 @@ func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
 // that coverage describes. A small RAPID_CHECKS can miss that state. The first violation ends the test.
 func checkUntilCovered(t *testing.T, coverage string, property func(*rapid.T) (isCovered bool)) {
 	const maxBatchCount = 40
+	seedFlag := flag.Lookup("rapid.seed").Value.(flag.Getter)
+	firstSeed := seedFlag.Get().(uint64)
+	setSeed := func(seed uint64) { require.NoError(t, seedFlag.Set(strconv.FormatUint(seed, 10))) }
+	defer setSeed(firstSeed)
 	isCovered := false
 	for batchCount := 0; !isCovered; batchCount++ {
 		require.Less(t, batchCount, maxBatchCount, "no generated history %s", coverage)
+		// With a fixed seed, every batch would have the same histories.
+		if firstSeed != 0 {
+			setSeed(firstSeed + uint64(batchCount)<<32)
+		}
 		rapid.Check(t, func(t *rapid.T) { isCovered = property(t) || isCovered })
 	}
 }
