@@ -14,7 +14,6 @@ from test_participant import build_participant, run_round, serve_client
 
 import fedfence
 from fedfence import InvalidDataError, NoMandateError, Participant, load_model
-from fedfence.session import Selection
 from fedfence.watchdog import Watchdog
 
 
@@ -138,16 +137,13 @@ def test_private_study_gets_zeros_from_training_that_outlasts_the_round(cluster,
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, identity_file, monkeypatch, is_revoked):
-    study, round_numbers = create_private_study(cluster, "20s", paused=True), []
-    # The watchdog's process has the real clock, so half of the turn is reserved for its upload.
-    monkeypatch.setattr(
-        Selection, "compute_training_deadline", lambda self: (self.response_time + self.compute_upload_deadline()) / 2
-    )
+def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, identity_file, is_revoked):
+    # The watchdog's process has the real clock, and a tenth of the turn for its upload.
+    study, round_numbers = create_private_study(cluster, "40s", paused=True), []
 
     def hold_gil(parameters, config):
         round_numbers.append(config["server_round"])
-        end_time = time.monotonic() + 2 * config["remaining_seconds"] + 1
+        end_time = time.monotonic() + config["remaining_seconds"] + 8
         # Unlike CDLL, PyDLL keeps the GIL during a call.
         libc = ctypes.PyDLL(None)
         if is_revoked:
