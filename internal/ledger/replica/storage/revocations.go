@@ -41,6 +41,7 @@ func isStaffRevocation(command *v1.Command) bool {
 
 // saveUncommittedRevocations covers the entries whose commit this replica did not record before it stopped. Most were
 // never acknowledged, so it saves only commands whose senders expect a late copy: signed ones, and those that expire.
+// A late key replacement does not fail safe, because it can lock the patient out.
 func (s *Storage) saveUncommittedRevocations(content *raftlog.Content) error {
 	var records []*v1.Record
 	state := s.ledger.GetState()
@@ -48,7 +49,7 @@ func (s *Storage) saveUncommittedRevocations(content *raftlog.Content) error {
 		decoded, _ := core.DecodeEntry(entry) // RunApplyTask reports the error if the entry commits.
 		state.TimeMs = max(state.TimeMs, decoded.TimeMs)
 		for _, command := range decoded.Commands {
-			if isSignedRevocation(command) || isStaffRevocation(command) && (command.GetValidity().GetExpiryMs() != 0 || command.GetCodeConditions() != nil) {
+			if isSignedRevocation(command) || command.GetRegistrarRevoke() != nil && command.GetValidity().GetExpiryMs() != 0 {
 				records = append(records, &v1.Record{FormatVersion: state.ClusterVersion, TimeMs: state.TimeMs, Command: command})
 			}
 		}

@@ -36,7 +36,8 @@ func TestStartSavesTheRevocationsOfUncommittedEntries(t *testing.T) {
 	revocation := enrollRevokingPatient(t, s)
 	withoutExpiry := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: new(v1.RegistrarRevoke)}}
 	expiring := &v1.Command{Kind: withoutExpiry.Kind, Validity: &v1.Validity{ClusterVersion: statemachine.MaxClusterVersion, ExpiryMs: 1}}
-	appendCommands(t, s, false, revocation, withoutExpiry, expiring)
+	rotation := &v1.Command{Kind: &v1.Command_RotateKey{RotateKey: new(v1.RotateKey)}, Validity: expiring.Validity}
+	appendCommands(t, s, false, revocation, withoutExpiry, expiring, rotation)
 	for range 2 {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		s = openStorage(t, disk)
