@@ -254,13 +254,13 @@ func (l *LinkedPatient) hasReplacedSigner(request RevocationRequest, rejectionEr
 	return request.SignerFingerprint != l.deviceKey.PublicKey().Fingerprint()
 }
 
-// signRevocations returns the write for each of mandates. It takes those that request has, and adds the others to it.
+// signRevocations returns the write for each of mandates. It takes the intact ones that request has, and adds the others to it.
 func (l *LinkedPatient) signRevocations(request *RevocationRequest, mandates []RevokedMandate) (writes []*fedfencev1.SignedPayload, err error) {
 	signedCount := len(request.SignedWrites)
 	for _, mandate := range mandates {
 		index := slices.IndexFunc(request.SignedWrites, func(write *fedfencev1.SignedPayload) bool {
 			signed, ok := parseStoredWrite(write).(*protocol.Revocation)
-			return ok && signed.GrantPosition == mandate.Position
+			return ok && signed.GrantPosition == mandate.Position && protocol.PublicKey(write.GetSignerKey()).Verify(write.GetPayload(), write.GetSignature())
 		})
 		if index >= 0 {
 			writes = append(writes, request.SignedWrites[index])

@@ -162,8 +162,10 @@ func TestOnlyAReadWithRecordsDecidesThatAPatientIsIneligible(t *testing.T) {
 		ages, readErr := first.ages, first.err
 		p := client.Participant[map[string][]int]{
 			Patient: base.Patient, Device: base.Device, Study: mockStudy,
-			ReadColumns: func(protocol.Field) (map[string][]int, error) { return map[string][]int{"age": ages}, readErr },
-			IsEligible:  func(*protocol.Terms) (bool, error) { return len(ages) > 0 && ages[0] > 40, nil },
+			ReadColumns: func(field protocol.Field) (map[string][]int, error) {
+				return map[string][]int{field.Columns[0]: ages, "age": ages}, readErr
+			},
+			IsEligible: func(*protocol.Terms) (bool, error) { return len(ages) > 0 && ages[0] > 40, nil },
 			Trainer: client.TrainerFunc[map[string][]int](func(ctx context.Context, _ *client.TrainingTask[map[string][]int]) (client.Update, error) {
 				return trainConstant(ctx, nil)
 			}),

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,5 +49,21 @@ func TestExpiredCertificateOfAMinorityIsRefused(t *testing.T) {
 	}
 	for _, name := range []string{"ledger-1", "ledger-0", "aggregator-0"} {
 		require.NoError(t, callServer(name))
+	}
+}
+
+func TestExpiredCertificatesOfUnlistedNodesAreRefused(t *testing.T) {
+	t.Parallel()
+	m := startMockExchange(t)
+	cluster := *m.cluster
+	cluster.Ledgers = slices.Clone(cluster.Ledgers)
+	for i := range cluster.Ledgers {
+		cluster.Ledgers[i].Name += "0"
+	}
+	m.cluster = &cluster
+	c := m.newClient(t, fixClock(2200))
+	for _, server := range cluster.Ledgers {
+		_, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(t.Context(), mockStudy, client.OnlyAt(server.Name), client.MaxAttempts(1))
+		require.ErrorContains(t, err, "expired")
 	}
 }

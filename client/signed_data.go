@@ -44,6 +44,9 @@ func selectSignedData[F any](data F, columns []string, criteria []protocol.Crite
 		if !slices.Equal(requestedNames, columns) {
 			return selected, MarkAppTooOld(fmt.Errorf("the values are a %T, expected a map with the columns %q, or ReadColumns", data, columns))
 		}
+		if column, isFound := findUnsignedColumn(table, columns); isFound {
+			return selected, MarkAppTooOld(fmt.Errorf("the values are a %T that has the unsigned column %q, expected one map by column", data, column))
+		}
 		return data, nil
 	}
 	isEligible, err := matchRows(table, criteria)
@@ -61,8 +64,33 @@ func selectSignedData[F any](data F, columns []string, criteria []protocol.Crite
 		}
 		result.SetMapIndex(key, values)
 	}
+	// An app may lack some of columns, such as one that an amendment has added.
+	if result.Len() == 0 && table.Len() > 0 {
+		return selected, &cells.MissingColumnError{Column: columns[0], Err: fmt.Errorf("the map has none of the columns %q as a key", columns)}
+	}
 	selected, _ = reflect.TypeAssert[F](result)
 	return selected, nil
+}
+
+// findUnsignedColumn returns a key that columns lacks, of a map within slices, arrays, pointers and interfaces.
+func findUnsignedColumn(value reflect.Value, columns []string) (column string, isFound bool) {
+	switch value.Kind() {
+	case reflect.Interface, reflect.Pointer:
+		return findUnsignedColumn(value.Elem(), columns)
+	case reflect.Map:
+		for _, key := range value.MapKeys() {
+			if hasNamedColumns(value.Type()) && !slices.Contains(columns, key.String()) {
+				return key.String(), true
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		// The kinds before reflect.Array are numbers and bool.
+		for i := 0; i < value.Len() && !isFound && value.Type().Elem().Kind() >= reflect.Array; i++ {
+			column, isFound = findUnsignedColumn(value.Index(i), columns)
+		}
+	default:
+	}
+	return column, isFound
 }
 
 func matchRows(table reflect.Value, criteria []protocol.Criterion) ([]bool, error) {

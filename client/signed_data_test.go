@@ -87,3 +87,23 @@ func TestStatisticsCountOnlyEligibleRows(t *testing.T) {
 	}
 	require.Equal(t, computePayload(map[string][]string{"lead_1": {"2"}, "level": {"6"}}), computePayload(map[string][]string{"lead_1": {"2", "9"}, "level": {"6", "5"}}))
 }
+
+func TestMapWithoutASignedColumnIsNotTrainedOn(t *testing.T) {
+	t.Parallel()
+	base, byDate, _ := newDataParticipant(t, floatTable{"2027-01-08": {4000}})
+	_, err := byDate.Participate(t.Context())
+	require.ErrorAs(t, err, new(*cells.MissingColumnError))
+	base.requireNoUpload(t)
+}
+
+func TestSliceOfMapsWithAnUnsignedColumnIsNotTrainedOn(t *testing.T) {
+	t.Parallel()
+	base, p, _ := newDataParticipant(t, []floatTable(nil))
+	unsigned := floatTable{"hiv_status": {1}}
+	p.ReadColumns = func(field protocol.Field) ([]floatTable, error) {
+		return []floatTable{{field.Columns[0]: {1}}, unsigned}, nil
+	}
+	_, err := p.Participate(t.Context())
+	require.ErrorContains(t, err, `unsigned column "hiv_status"`)
+	base.requireNoUpload(t)
+}

@@ -29,6 +29,19 @@ func verifyCertificate(state tls.ConnectionState, roots *x509.CertPool, serverNa
 	return nil
 }
 
+// includesVoterMajority ignores gateways and unlisted names, because the cluster runs without those nodes.
+func includesVoterMajority(names []string, list protocol.ServerList) bool {
+	voterCount, includedCount := 0, 0
+	for _, server := range list.Ledgers {
+		if !protocol.IsGateway(server.Name) {
+			if voterCount++; slices.Contains(names, server.Name) {
+				includedCount++
+			}
+		}
+	}
+	return includedCount > voterCount/2
+}
+
 // checkExpiry refuses a certificate that has expired by the wall clock, until as many replicas as form a majority have shown
 // one. Those could not run, so the clock is ahead. It follows the handshake, in which the server proves that it has the key.
 func (d *Directory) checkExpiry(leaf *x509.Certificate, serverName string, now time.Time) error {
@@ -39,7 +52,7 @@ func (d *Directory) checkExpiry(leaf *x509.Certificate, serverName string, now t
 			d.expiredLedgers = append(d.expiredLedgers, name)
 		}
 	}
-	isClockAhead := len(d.expiredLedgers) > len(d.current.Load().ledgers.listed)/2
+	isClockAhead := includesVoterMajority(d.expiredLedgers, d.ListServers())
 	d.expiryMutex.Unlock()
 	if !isExpired || isClockAhead {
 		return nil

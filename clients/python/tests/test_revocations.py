@@ -414,3 +414,46 @@ def test_linked_device_resends_what_only_a_predecessor_has_answered(cluster, stu
     linked.resend_revocations()
     assert not linked.has_pending_revocations()
     assert list_states(patient) == ["revoked", "active" if is_later_grant else "revoked"]
+
+
+def test_damaged_signature_of_a_pending_revocation_is_replaced(study, patient, linked):
+    linked.sync_mandates()
+    with expect_lost_message(linked.client, is_delivered=False):
+        linked.revoke_mandates(study)
+    (request,) = linked.store.load_state().requests.values()
+    (write,) = request.signed_writes
+    linked.store.apply_request(replace(request, signed_writes=(replace(write, signature=write.signature[::-1]),)))
+    assert len(linked.resend_revocations()) == 1
+    assert list_states(patient) == ["revoked"]
+
+
+@pytest.mark.parametrize("is_revocation_lost", [False, True])
+def test_position_that_a_restore_has_lost_hides_no_later_grant(study, patient, linked, monkeypatch, is_revocation_lost):
+    linked.sync_mandates()
+    path, predecessor_id = linked.mandates_file.path, bytes(16)
+    content = json.loads(path.read_text())
+    ((key, state),) = content["patients"].items()
+    state["studies"][0]["position"] = 2**40
+    if is_revocation_lost:
+        del state["studies"][0]["grant"]
+    content["patients"] = {key.replace(linked.client.cluster_id.hex(), predecessor_id.hex()): state}
+    path.write_text(json.dumps(content))
+    monkeypatch.setattr(linked.client, "list_cluster_ids", lambda: [predecessor_id, linked.client.cluster_id])
+    monkeypatch.setattr(linked.client, "keeps_mandates_of", lambda _: True)
+
+    assert len(linked.revoke_mandates(study)) == 1
+    patient.revoke_consent(study)
+    patient.grant_consent(study, device_keys=[linked.device_key.public_key])
+    assert len(linked.sync_mandates()) == 1
+
+
+def test_expired_certificates_of_other_nodes_than_the_voters_are_refused(cluster, monkeypatch):
+    client = cluster.build_client()
+    monkeypatch.setattr(time, "time", lambda: 2**32)
+    names = ["gateway-0", "gateway-1", "ledger-7", "ledger-8"]
+    for name, server in zip(names, client.directory.order_servers("ledger") * 2, strict=False):
+        monkeypatch.setattr("fedfence.expiry.read_node_name", lambda _, name=name: name)
+        with closing(Connection(client.ledgers._link, server)) as connection:
+            connection.timeout_seconds = TIMEOUT_SECONDS
+            with pytest.raises(ssl.SSLError, match=f"{name} expired"):
+                connection.connect()

@@ -1,3 +1,4 @@
+from collections import deque
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,7 +10,7 @@ from test_participant import run_round
 from test_query import run_query
 
 from fedfence import InvalidDataError, MissingColumnError, Participant, TrainingCodeError
-from fedfence.signed_data import select_signed_data
+from fedfence.signed_data import check_index_alignment, select_signed_data
 
 TABLE = {"age": [16, 18, 40], "pulse": [70, 71, 72], "hiv": [7777, 7777, 7777]}
 FRAME = pd.DataFrame(TABLE)
@@ -106,3 +107,38 @@ def test_one_record_keeps_only_its_signed_columns(vitals_study):
 def test_table_whose_rows_cannot_be_checked_is_refused(adult_study, table, expected, message):
     with pytest.raises(expected, match=message):
         select_signed_data(table, ["pulse"], adult_study.terms, ["vitals"])
+
+
+@pytest.mark.parametrize(
+    "build_container",
+    [
+        lambda frame: (frame[:2], frame[2:]),
+        lambda frame: list(frame.itertuples(index=False)),
+        lambda frame: next(frame.itertuples(index=False)),
+        lambda frame: deque(frame.to_dict("records")),
+        lambda frame: np.array(frame.to_dict("records")),
+    ],
+)
+def test_container_of_tables_or_records_is_refused_with_an_unsigned_column(vitals_study, build_container):
+    with pytest.raises(TrainingCodeError, match="a column other than"):
+        select_signed_data(build_container(FRAME), ["pulse"], vitals_study.terms, ["pulse"])
+    signed = build_container(FRAME[["pulse"]])
+    assert select_signed_data(signed, ["pulse"], vitals_study.terms, ["pulse"]) is signed
+
+
+def test_signed_column_in_the_index_is_refused(vitals_study):
+    with pytest.raises(TrainingCodeError, match="'age' is the index"):
+        select_signed_data(FRAME.set_index("age"), ["age", "pulse"], vitals_study.terms, ["vitals"])
+
+
+def test_series_in_different_orders_are_not_trained_on(patient, adult_study):
+    with pytest.raises(InvalidDataError, match="different positions"):
+        read_training_data(patient, adult_study, read_field=lambda _: {"age": FRAME.age, "pulse": FRAME.pulse[::-1]})
+
+
+def test_tables_of_two_fields_must_pair_by_position_or_share_no_label():
+    indexes = []
+    for table in FRAME, FRAME.copy(), FRAME[:2], FRAME.set_index("age"):
+        check_index_alignment(table, ["pulse"], indexes)
+    with pytest.raises(InvalidDataError, match="different positions"):
+        check_index_alignment(FRAME[1:], ["pulse"], indexes)

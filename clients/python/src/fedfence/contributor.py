@@ -37,7 +37,7 @@ from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.query import RecordQuery, parse_query
 from fedfence.session import Selection
-from fedfence.signed_data import add_criteria_columns, select_signed_data
+from fedfence.signed_data import add_criteria_columns, check_index_alignment, select_signed_data
 from fedfence.spending import find_listed_mandate, get_earlier_grant_limit, list_device_mandates
 from fedfence.terms import Terms
 from fedfence.training import ClientCall, FitClient, Scalar, Update, answer_query
@@ -208,11 +208,13 @@ class Contributor:
     ) -> dict[str, Any]:
         """Return the only data that training code gets. Terms of cluster version 1 list no columns, and permit all."""
         data, terms = {}, self._terms
+        indexes: list[Any] = []
         for name in sorted(names):
             check_cancellation()
             with _report_unreadable_records(terms):
                 data[name] = self._read_field(name, terms)
                 if terms and (columns := terms.columns.get(name)):
+                    check_index_alignment(data[name], add_criteria_columns(columns, terms), indexes)
                     data[name] = select_signed_data(
                         data[name], columns, terms, columns if self.read_columns else [name]
                     )
@@ -223,6 +225,7 @@ class Contributor:
             return {}
         with _report_unreadable_records(terms := self._terms):
             records = self.read_records(list(add_criteria_columns(names, terms)))
+            check_index_alignment(records, add_criteria_columns(names, terms), [])
             return select_signed_data(records, names, terms, names) if terms and terms.criteria else records
 
     def compute_terms_hash(self) -> bytes:

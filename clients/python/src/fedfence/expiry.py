@@ -23,7 +23,7 @@ class ExpiryCheck:
     def __init__(self) -> None:
         self._expired_ledgers: set[str] = set()
 
-    def check_peer(self, tls_socket: ssl.SSLSocket, role: str, voter_count: int) -> None:
+    def check_peer(self, tls_socket: ssl.SSLSocket, role: str, voter_names: set[str]) -> None:
         """It follows the handshake, in which the server proves that it has the certificate's key."""
         expiry = str((tls_socket.getpeercert() or {})["notAfter"])
         if time.time() <= ssl.cert_time_to_seconds(expiry):
@@ -33,5 +33,6 @@ class ExpiryCheck:
         name = read_node_name(tls_socket)
         if role == "ledger":
             self._expired_ledgers.add(name)
-        if len(self._expired_ledgers) <= voter_count // 2:
+        # The cluster runs without its gateways and former replicas, so their certificates say nothing about the clock.
+        if len(self._expired_ledgers & voter_names) <= len(voter_names) // 2:
             raise ssl.SSLError(f"the certificate of node {name} expired at {expiry}, by this device's clock")

@@ -62,6 +62,10 @@ def _check_unlinking(path: Path, patient_id: bytes) -> None:
     directory.report_damage(damaged_nonces)
 
 
+def _is_intact(write: SignedPayload) -> bool:
+    return verify_signature(write.signer_key, write.payload, write.signature)
+
+
 class _UnlinkedUnavailableError(NoMandateError, UnavailableError):
     """The revocation of the device's previous patient is still pending."""
 
@@ -157,7 +161,7 @@ class LinkedPatient(Revoker):
     def _commit_request(self, request: RevocationRequest) -> list[Receipt]:
         """Also end the mandates that only the ledger lists, except those granted after a receipt of the request."""
         request = self._look_up_study(request)
-        receipts, errors, unsent = [], [], request.mandates
+        receipts, errors, unsent, unknown_mandates = [], [], request.mandates, []
         while True:
             request, writes = self._sign_revocations(request, unsent)
             for mandate, write in zip(unsent, writes, strict=True):
@@ -166,6 +170,8 @@ class LinkedPatient(Revoker):
                 except RejectionError as error:
                     # Usually the mandate has ended. The next list has the one that superseded it, if any.
                     errors.append(error)
+                    if error.reason == "bad_signature":
+                        unknown_mandates.append(mandate)
             position_limit = min((receipt.position for receipt in receipts), default=math.inf)
             # A revocation needs no trust in the list, so an outdated pairing does not prevent it.
             listed_state = self._fetch_mandates()[0]
@@ -184,6 +190,8 @@ class LinkedPatient(Revoker):
             if not (unsent := tuple(mandate for mandate in active if mandate not in request.mandates)):
                 raise errors[-1] if errors else InvalidDataError("ledger still lists a mandate that it has revoked")
             self.store.apply_request(request := replace(request, mandates=request.mandates + unsent))
+        # The ledger has no such grant of this key. A restore may have lost it, and a later grant may get its position.
+        request = replace(request, mandates=tuple(item for item in request.mandates if item not in unknown_mandates))
         if not request.answer and request.mandates:
             last_position = max(mandate.position for mandate in request.mandates)
             request = replace(request, last_ended_grant=Answer(request.cluster_id, last_position))
@@ -208,14 +216,14 @@ class LinkedPatient(Revoker):
     def _sign_revocations(
         self, request: RevocationRequest, mandates: tuple[RevokedMandate, ...]
     ) -> tuple[RevocationRequest, list[SignedPayload]]:
-        """Return `request` with a write for each of `mandates`, and those writes. It takes the ones that it has."""
-        stored, writes = {write.payload: write for write in request.signed_writes}, []
+        """Return `request` with a write for each of `mandates`, and those writes. It takes its intact ones."""
+        stored, writes = {write.payload: write for write in request.signed_writes if _is_intact(write)}, []
         for mandate in mandates:
             header = Header(self.client.cluster_id, self.id, mandate.key_generation, request.nonce)
             if (payload := encode_device_revocation(header, mandate.study, mandate.position)) not in stored:
                 stored[payload] = SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False)
             writes.append(stored[payload])
-        if len(stored) > len(request.signed_writes) and not request.answer:
+        if tuple(stored.values()) != request.signed_writes and not request.answer:
             self.store.apply_request(request := replace(request, signed_writes=tuple(stored.values())))
         return request, writes
 

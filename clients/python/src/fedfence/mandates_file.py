@@ -47,7 +47,15 @@ class MandatesFile:
         """Return that of the latest cluster whose mandates are still in force."""
         patients, cluster_ids = self._read_patients(), reversed(self._client.list_cluster_ids())
         keys = map(self._format_key, filter(self._client.keeps_mandates_of, cluster_ids))
-        return next((patients[key] for key in keys if key in patients), None)
+        if not (key := next((key for key in keys if key in patients), None)):
+            return None
+        stored: JsonObject = patients[key]
+        if key != self._format_key(self._client.cluster_id):
+            # If the restore has lost a revocation, its position would hide the successor's later grants.
+            with report_malformed(f"mandates file {self.path}"):
+                granted = [study for study in stored.get("studies", []) if "grant" in study]
+            stored |= {"studies": granted, "all_studies_position": 0}
+        return stored
 
     def _read_patients(self) -> JsonObject:
         """The ledger has the file's content, so a damaged file is discarded."""

@@ -93,9 +93,9 @@ class ServerDirectory:
     def check_peer(self, tls_socket: ssl.SSLSocket, role: str) -> None:
         """Raise ssl.SSLError if the certificate of a verified server is revoked or has expired."""
         self.revoked.check_peer(tls_socket)
-        voter_count = sum(server.role == "ledger" and not server.is_gateway for server in self._current[0])
+        voter_names = {server.name for server in self._current[0] if server.role == "ledger" and not server.is_gateway}
         try:
-            self._expiry_check.check_peer(tls_socket, role, voter_count)
+            self._expiry_check.check_peer(tls_socket, role, voter_names)
         except ssl.SSLError:
             if role == "aggregator":
                 # Only the replicas can show that the clock is ahead.

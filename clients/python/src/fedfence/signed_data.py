@@ -1,6 +1,7 @@
 """The reduction of an app's data to the rows and columns that the terms permit."""
 
 import itertools
+from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -30,7 +31,10 @@ def select_signed_data(data: Any, columns: Sequence[str], terms: Terms, requeste
                 f"the data for {list(requested_names)} is a {type(data).__name__}, expected a DataFrame, a structured "
                 f"array, a mapping or a list of mappings with the columns {list(add_criteria_columns(columns, terms))}"
             )
+        _check_nested_columns(data, columns)
         return _select_rows(data, None)
+    if hasattr(data, "iloc"):
+        _check_index_names(data, [column for column in columns if column not in names])
     if not names:
         return data
     present = _list_present_columns(names, columns, terms)
@@ -41,6 +45,47 @@ def select_signed_data(data: Any, columns: Sequence[str], terms: Terms, requeste
     if hasattr(data, "iloc") and data.ndim == 2:
         return _select_rows(data[present], is_eligible)
     return {name: _select_rows(data[name], is_eligible) for name in present}
+
+
+def check_index_alignment(data: Any, columns: Sequence[str], indexes: list[Any]) -> None:
+    """Refuse pandas rows that would pair differently without their index, which select_signed_data drops.
+
+    `indexes` has the distinct indexes of the round's earlier data, and gets those of `data`.
+    """
+    if getattr(data, "ndim", 0) == 1 and _list_column_names(data, columns) is not None:
+        return
+    for table in [data[column] for column in columns if column in data] if isinstance(data, Mapping) else [data]:
+        if not hasattr(table, "iloc") or any(map(table.index.equals, indexes)):
+            continue
+        for other in indexes:
+            shorter, longer = sorted([table.index, other], key=len)
+            if not (longer.is_unique and shorter.equals(longer[: len(shorter)])) and set(shorter) & set(longer):
+                raise InvalidDataError(
+                    "two pandas indexes have a label at different positions, and training code gets no index: "
+                    "align the tables or Series, or call reset_index(drop=True) if their rows are unrelated"
+                )
+        indexes.append(table.index)
+
+
+def _check_index_names(table: Any, absent_columns: list[str]) -> None:
+    for column in absent_columns:
+        if column in table.index.names:
+            raise TrainingCodeError(f"the signed column {column!r} is the index, expected a column: call reset_index()")
+
+
+def _check_nested_columns(data: Any, columns: Sequence[str]) -> None:
+    """Refuse a container whose elements name an unsigned column, because its kind cannot be rebuilt without that."""
+    for name in getattr(data, "_fields", None) or _list_column_names(data, columns) or ():
+        if name not in columns:
+            raise TrainingCodeError(
+                f"the data has a {type(data).__name__} with a column other than {list(columns)}: "
+                "remove it, or return one DataFrame, structured array, mapping or list of mappings"
+            )
+    is_object_array = getattr(data, "dtype", None) is np.dtype(object) and data.ndim > 0
+    if isinstance(data, list | tuple | deque) or is_object_array:
+        for element in data:
+            if not isinstance(element, int | float | str | np.number):
+                _check_nested_columns(element, columns)
 
 
 def _list_column_names(data: Any, columns: Sequence[str]) -> list[Any] | None:
