@@ -7,4 +7,4 @@
 - **Fix:** Indexes that have a label at different positions are refused, within a field and between fields. So is a signed column that is only the index.
   Numbering the labels would keep joins working, but would reorder the labels of a default index, or reveal the order of an unsigned column.
 - **Cost:** A program with unrelated tables that share labels, such as two that `dropna` has filtered, must call `reset_index(drop=True)`.
-- **Test:** `test_series_in_different_orders_are_not_trained_on`, `test_tables_of_two_fields_must_pair_by_position_or_share_no_label` and `test_signed_column_in_the_index_is_refused`.
+- **Test:** `test_series_in_different_orders_are_not_trained_on`, `test_tables_of_two_fields_must_pair_by_position_or_share_no_label` and `test_signed_column_in_the_index_is_refused`. The refusal is logged in each round, so the reproduction, which waits for data or an exception, times out.
