@@ -154,6 +154,7 @@ The authors, testers and reviewers are models.
 - [load-generator](decisions/load-generator.md): The load generator runs the library's own sessions.
 - [clock-steps](decisions/clock-steps.md): The checker converts times across steps of the wall clock.
 - [test-duration](decisions/test-duration.md): Parallel tests and one shared binary shorten the test run.
+- [test-concurrency](decisions/test-concurrency.md): Constant bounds keep the tests' clusters from starving each other.
 
 ## Measurements
 
@@ -193,6 +194,8 @@ The authors, testers and reviewers are models.
 - [release-check](measurements/release-check.md): The promises, checked under faults on this release.
 - [release-cases](measurements/release-cases.md): The scripts of 170 reported bugs, on cluster version 4.
 - [release-review](measurements/release-review.md): A review of the last changes of this release.
+- [psk-review](measurements/psk-review.md): The devices' TLS resumption, compared with RFC 8446.
+- [admitted-remainders](measurements/admitted-remainders.md): The losses and security limits that 1716145b admitted.
 - [walkthrough](measurements/walkthrough.md): The manual, followed from a clean clone.
 - [release-walkthrough](measurements/release-walkthrough.md): Three sites, a restore and an upgrade, followed by a model from a release archive.
 - [design-review](measurements/design-review.md): The structure of the code.
