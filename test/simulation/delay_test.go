@@ -212,3 +212,26 @@ func TestStudyStaysWithTheOnlyAggregatorThatReachesMostReplicas(t *testing.T) {
 	}
 	e.Network.UnblockLinks()
 }
+
+func TestRecurringStallsOfTheLedgerHideNoBrokenLink(t *testing.T) {
+	for _, cutCount := range []int{1, aggregatorCount} {
+		t.Run(fmt.Sprint("cuts=", cutCount), func(t *testing.T) {
+			e := newRunningExchange(t, options{patientCount: 30, longRoundDuration: 4 * time.Second})
+			first := slices.Index(e.processes[:], e.findProcess(e.getStudy(1).GetCoordinator()))
+			for index := first; index < first+cutCount; index++ {
+				from, to := getAggregatorName(index%aggregatorCount), getAggregatorName((index+1)%aggregatorCount)
+				e.Network.BlockLink(from, to)
+				e.Network.BlockLink(to, from)
+			}
+			for delay := time.Duration(0); delay < time.Minute; delay += 2500 * time.Millisecond {
+				e.ScheduleAction(delay, func() { e.pauseReplicas(800 * time.Millisecond) })
+			}
+			for endTime := e.GetElapsedTime() + 40*time.Second; e.GetElapsedTime() < endTime; {
+				startTime := e.GetElapsedTime()
+				e.waitForVersions(1)
+				require.Less(t, e.GetElapsedTime()-startTime, 2*e.longRoundDuration+10*time.Second)
+			}
+			e.Network.UnblockLinks()
+		})
+	}
+}

@@ -19,10 +19,12 @@ func (c *Coordinator) hasStalledSince(startTime time.Time) bool {
 	return !isFresh || c.config.View.GetStallEndTime(now).After(startTime)
 }
 
-// RecordProbe adds the outcome of a probe to the link health table. A stall of this process or of the ledger marks no link as broken.
+// RecordProbe adds the outcome of a probe to the link health table. A failure counts only with a fresh view, and
+// unless this process has stalled past the probe's timeout. So neither a pause nor the loss of the ledger majority marks a link as broken.
 func (c *Coordinator) RecordProbe(name string, startTime time.Time, err error) {
-	if err == nil || !c.hasStalledSince(startTime) {
-		c.config.Links.RecordProbe(name, startTime, c.config.Environment.ReadClock(), err == nil)
+	now := c.config.Environment.ReadClock()
+	if _, isFresh := c.config.View.GetTime(now); err == nil || isFresh && now.Sub(startTime) < node.ProbeTimeout+node.ProbeInterval/2 {
+		c.config.Links.RecordProbe(name, startTime, now, err == nil)
 	}
 }
 

@@ -69,8 +69,11 @@ func (p *publication) listAwaitedHolders(hasMissingUpdates bool) (names []string
 	// A slow link puts a mirror in its origin's site, and an aggregator accepts alone while this one is stalled.
 	isLossPossible := len(unknownHolders) > 1 || len(unknownHolders) == 1 && now.Sub(stallEndTime) < roundAge
 	for _, peer := range holders {
-		isReady := peer.IsReady() && !presence.AreCutOff(peer.Name, p.config.Name)
-		silence := min(now.Sub(p.config.Links.GetActivityTime(peer.Name)), now.Sub(stallEndTime))
+		isCutOff, silence := presence.AreCutOff(peer.Name, p.config.Name), now.Sub(p.config.Links.GetActivityTime(peer.Name))
+		if !isCutOff {
+			silence = min(silence, now.Sub(stallEndTime))
+		}
+		isReady := peer.IsReady() && !isCutOff
 		if isLossLikely && silence < holderSilenceTimeout || (isLossLikely || isLossPossible) && isReady {
 			names = append(names, peer.Name)
 		}

@@ -68,15 +68,16 @@ func (r *Replicator) listCandidates() []view.Peer {
 }
 
 // chooseMirror returns the first of candidates among those with the best link. It returns false if all are silent and in their backoff.
-// It skips failedNames. While other sites have candidates, one in the own site replaces only a slow link to them, because
-// silent links may mean that this site is cut off, and then both holders are lost.
+// It skips failedNames. While other sites have candidates, one in the own site replaces only a remote one that answers,
+// and is slow or takes no copies. Silent links may mean that this site is cut off, and then both holders are lost.
 func (r *Replicator) chooseMirror(candidates []view.Peer, failedNames ...string) (mirror view.Peer, isFound bool) {
 	const slowPenalty, silentPenalty, unusablePenalty = 1, 2, 3
 	now, lowestPenalty := r.config.Environment.ReadClock(), unusablePenalty
 	self, _ := r.config.View.GetPresence().FindAggregator(r.config.Name)
 	var hasRemote, hasSlowRemote bool
 	for _, peer := range candidates {
-		isRemote := peer.Site != self.Site
+		isRemote, failures := peer.Site != self.Site, r.copyFailures.getSeries(peer.Name)
+		hasSlowRemote = hasSlowRemote || isRemote && failures.isPeerLinked
 		if hasRemote = hasRemote || isRemote; slices.Contains(failedNames, peer.Name) || !isRemote && hasRemote && !hasSlowRemote {
 			continue
 		}
@@ -88,7 +89,7 @@ func (r *Replicator) chooseMirror(candidates []view.Peer, failedNames ...string)
 			penalty = silentPenalty
 		case now.Before(link.RetryTime):
 			penalty, hasSlowRemote = slowPenalty, hasSlowRemote || isRemote
-		case link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
+		case failures.isPeerLinked && now.Sub(failures.endTime) < copyRetryInterval, link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
 			penalty = slowPenalty
 		default:
 			return peer, true

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -59,5 +60,31 @@ func TestMirrorInTheOwnSiteReplacesOnlyASlowLink(t *testing.T) {
 		r := New(Config{Name: "self", View: v, Links: links, Environment: fixedClock{now: now}})
 		mirror, _ := r.chooseMirror(r.listCandidates())
 		require.Equal(t, test.expected, mirror.Name, name)
+	}
+}
+
+// remoteFailure fails every batch to the aggregator "remote".
+type remoteFailure struct{ fixedClock }
+
+func (*remoteFailure) SendBatch(peer view.Peer, _ Batch, _ *node.LinkCall, _ time.Duration) (*fedfencev1.MirrorReply, error) {
+	if peer.Name == "remote" {
+		return nil, io.ErrClosedPipe
+	}
+	return &fedfencev1.MirrorReply{ProcessId: 2}, nil
+}
+
+func TestMirrorInTheOwnSiteReplacesARemoteOneThatAnswersAndTakesNoCopies(t *testing.T) {
+	for _, answersProbes := range []bool{false, true} {
+		e, v, links := &remoteFailure{fixedClock{now: time.Unix(100, 0)}}, view.New(), new(node.LinkHealth)
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{
+			{Name: "self", Site: "a", ProcessId: 1}, {Name: "local", Site: "a", ProcessId: 2}, {Name: "remote", Site: "b", ProcessId: 3},
+		}}, e.now, e.now)
+		r, copies := New(Config{Name: "self", View: v, Links: links, Environment: e}), []Copy{{Header: new(fedfencev1.UpdateHeader)}}
+		require.Nil(t, r.sendCopies(copies))
+		for range 5 {
+			e.now = e.now.Add(time.Second)
+			links.RecordProbe("remote", e.now, e.now, answersProbes)
+			require.Equal(t, answersProbes, r.sendCopies(copies) != nil)
+		}
 	}
 }

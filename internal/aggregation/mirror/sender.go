@@ -46,7 +46,8 @@ type sender struct {
 	slotFreed  chan struct{}
 	placements map[RoundKey]*placement
 	// isAdopted is set during a drain while the candidates report that they have adopted everything.
-	isAdopted atomic.Bool
+	isAdopted    atomic.Bool
+	copyFailures copyFailures
 }
 
 // uploadBatch is a group commit. The goroutine of its first entry sends it.
@@ -186,7 +187,12 @@ func (r *Replicator) sendCopies(copies []Copy, quotas ...*fedfencev1.SavedQuota)
 		if !isFound {
 			return nil
 		}
-		if reply := r.callPeer(peer, batch); reply != nil {
+		activityTime := r.config.Links.GetActivityTime(peer.Name)
+		reply := r.callPeer(peer, batch)
+		if len(copies) > 0 {
+			r.copyFailures.recordBatch(peer.Name, reply != nil, activityTime, r.config.Environment.ReadClock())
+		}
+		if reply != nil {
 			r.recordPlacement(copies, &process{peer.Name, reply.GetProcessId()})
 			return reply
 		}

@@ -90,6 +90,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	s.arrivals.fillResponse(key.Number, response)
 	if !request.GetBitmapsOnly() {
 		contributors := roaring.AndNot(r.contributors, omitted)
+		r.supplied = contributors
 		r.fillSum(response, contributors, base, request)
 		r.sumIndicators(response, contributors)
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -40,7 +39,7 @@ type publishedRound struct {
 	checksums map[uint32]uint32
 	// unconfirmed are the other mandates that the version may include.
 	unconfirmed *roaring.Bitmap
-	// retired are the mandates that ended with a private round, whose version spends budgets.
+	// retired are the mandates that the version is known to include, and that ended with a private round, whose version spends budgets.
 	retired *roaring.Bitmap
 }
 
@@ -50,9 +49,7 @@ func (a *Aggregator) endRoundLocked(studyID uint32, study *fedfencev1.Study, r *
 	maps.DeleteFunc(a.publishedRounds, func(_ mirror.RoundKey, p *publishedRound) bool { return now.Sub(p.endTime) > resendRetentionTime })
 	if study.GetHeadVersion() > r.info.GetParentVersion() {
 		if p := r.newPublishedRound(study.GetCoordinator() == a.config.Name, now); len(p.checksums) > 0 || !p.unconfirmed.IsEmpty() {
-			if r.format.Charge > 0 {
-				p.retired = a.config.View.FindUncovered(studyID, roaring.BitmapOf(slices.Collect(maps.Keys(p.checksums))...), r.coverage, 0)
-			}
+			p.retired = a.config.View.FindUncovered(studyID, p.retired, r.coverage, 0)
 			a.publishedRounds[mirror.RoundKey{StudyID: studyID, Number: r.info.GetNumber()}] = p
 		}
 	}
@@ -63,14 +60,17 @@ func (a *Aggregator) endRoundLocked(studyID uint32, study *fedfencev1.Study, r *
 func (r *round) newPublishedRound(isCoordinator bool, endTime time.Time) *publishedRound {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	confirmed := r.confirmed.Clone()
-	if isCoordinator { // Its own share needs no mirror.
-		confirmed.Or(r.collected)
+	confirmed, mayBeRetired := r.confirmed.Clone(), roaring.New()
+	// Only the coordinator knows that the version has its last sum. The stream does not tell a retirement from a revocation.
+	if isCoordinator {
+		if confirmed.Or(r.supplied); r.format.Charge > 0 {
+			mayBeRetired = r.supplied
+		}
 	}
 	confirmed.And(r.contributors)
 	p := &publishedRound{
 		info: r.info, format: r.format, coverage: r.coverage, endTime: endTime,
-		checksums: make(map[uint32]uint32, confirmed.GetCardinality()), retired: roaring.New(),
+		checksums: make(map[uint32]uint32, confirmed.GetCardinality()), retired: mayBeRetired,
 	}
 	for mandate := range roaring.Values(confirmed) {
 		p.checksums[mandate] = r.updates[mandate].checksum

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -86,6 +88,18 @@ func TestResentUploadIsAcknowledgedAfterAStallInWhichItsVersionRetiredTheMandate
 	require.Same(t, ErrOutcomeUnknown, f.sendUpload(upload))
 	f.advanceTime(0)
 	require.Nil(t, f.sendUpload(upload))
+}
+
+func TestResentUploadIsNotAcknowledgedIfItsRevocationArrivesWithThePrivateVersion(t *testing.T) {
+	for _, coordinatorName := range []string{"", "other"} {
+		f := newScaledFixture(t, &fedfencev1.Privacy{Budget: 1, Charge: 1})
+		upload := f.newTicketedUpload(0, 1, 5)
+		require.Nil(t, f.sendUpload(upload))
+		_, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 2, Omitted: consent.MarshalBitmap(roaring.BitmapOf(0))})
+		require.NoError(t, err)
+		f.publishRound(2, coordinatorName, &fedfencev1.MandateRef{StudyId: 1})
+		requireRefusal(t, protocol.CodeUnavailable, f.sendUpload(upload))
+	}
 }
 
 func TestMirrorGivesAResentUploadNoFinalRefusal(t *testing.T) {

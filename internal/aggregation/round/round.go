@@ -69,6 +69,8 @@ type round struct {
 	// collected are the contributors at the last collection, which all covered the round in a view of collectedConfirmationTime.
 	collected                 *roaring.Bitmap
 	collectedConfirmationTime time.Time
+	// supplied are the contributors of the last sum that a coordinator requested.
+	supplied *roaring.Bitmap
 	// requestedAdoptions are the mandates whose copies a coordinator has asked for.
 	requestedAdoptions roaring.Bitmap
 
@@ -109,7 +111,7 @@ func newRound(study *fedfencev1.Study, aggregatorName string, log *retention.Log
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), tally: roundcount.NewJournal(aggregatorName),
 		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
-		unfinishedTransfers: new(transferSet), collected: roaring.New(), acceptedElsewhere: roaring.New(),
+		unfinishedTransfers: new(transferSet), collected: roaring.New(), acceptedElsewhere: roaring.New(), supplied: roaring.New(),
 	}
 }
 
