@@ -8,4 +8,3 @@
 - **Rejected:** Always ending at the archive's end. The later records are harmless, and may be revocations.
 - **Test:** `TestCompleteLogEndsBeforeAnUnacknowledgedVersionWithoutAModel`, and the tester's script.
 - **Cost:** Unacknowledged writes after that record do not take effect, as they would not without the gateway.
-- **Remains:** A [large model](revocations-wait-behind-archived-models.md) follows its record, so its version can lack it before the archive's end.

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -43,8 +42,6 @@ type environment struct {
 type cachedModel struct {
 	hash protocol.Hash
 	file []byte
-	// isStaged is set until the ledger acknowledges the Publish. The view can show that before the log archive has the model.
-	isStaged atomic.Bool
 }
 
 func (*environment) ReadClock() time.Time { return time.Now() }
@@ -54,7 +51,7 @@ func (e *environment) VerifySignature(message protocol.SignedMessage) bool {
 }
 
 func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
-	if cached, ok := e.models.Load(round.GetStudyId()); ok && !cached.(*cachedModel).isStaged.Load() && bytes.Equal(cached.(*cachedModel).hash[:], round.GetParentModelHash()) {
+	if cached, ok := e.models.Load(round.GetStudyId()); ok && bytes.Equal(cached.(*cachedModel).hash[:], round.GetParentModelHash()) {
 		return cached.(*cachedModel).file, nil
 	}
 	file, err, _ := e.flights.Do(fmt.Sprint("model ", round.GetStudyId(), round.GetParentVersion()), func() (any, error) {
@@ -79,8 +76,9 @@ func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Ro
 	return file.([]byte), nil
 }
 
+// cacheModel may be given a candidate, because the cache is read only by the hash of a committed version.
 func (e *environment) cacheModel(studyID uint32, file []byte) *cachedModel {
-	model := &cachedModel{hash: sha256.Sum256(file), file: file}
+	model := &cachedModel{sha256.Sum256(file), file}
 	e.models.Store(studyID, model)
 	return model
 }
@@ -93,20 +91,13 @@ func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageM
 		}
 		return nil, err
 	}
-	e.cacheStagedModel(request)
-	return holders, nil
-}
-
-func (e *environment) cacheStagedModel(request *fedfencev1.StageModelRequest) {
-	staged := &cachedModel{file: request.GetModel()}
 	if derivation := request.GetDerivation(); derivation != nil {
 		// Hashing a large model again would lengthen the hold.
-		staged.hash = protocol.Hash(derivation.GetModelHash())
+		e.models.Store(request.GetStudyId(), &cachedModel{protocol.Hash(derivation.GetModelHash()), request.GetModel()})
 	} else {
-		staged.hash = sha256.Sum256(staged.file)
+		e.cacheModel(request.GetStudyId(), request.GetModel())
 	}
-	staged.isStaged.Store(true)
-	e.models.Store(request.GetStudyId(), staged)
+	return holders, nil
 }
 
 func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
@@ -114,11 +105,7 @@ func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Com
 	defer cancel()
 	requestID := protocol.NewID()
 	command.RequestId = requestID[:]
-	response, err := replica.rounds.Commit(ctx, &fedfencev1.CommitRequest{Command: command})
-	if cached, ok := e.models.Load(command.GetPublish().GetStudyId()); ok && response.GetPosition() != 0 && bytes.Equal(cached.(*cachedModel).hash[:], command.GetPublish().GetModelHash()) {
-		cached.(*cachedModel).isStaged.Store(false)
-	}
-	return response, err
+	return replica.rounds.Commit(ctx, &fedfencev1.CommitRequest{Command: command})
 }
 
 func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {

@@ -8,37 +8,34 @@ import (
 
 // archiveProgress is immutable. superseded is closed when the replica publishes the next one.
 type archiveProgress struct {
-	archivedPosition, modelPosition uint64
-	state                           *v1.LogArchiveState
-	superseded                      chan struct{}
+	archivedPosition uint64
+	state            *v1.LogArchiveState
+	superseded       chan struct{}
 }
 
 // publishArchiveProgress wakes the callers of AwaitArchival after a change. It needs the mutex.
 func (r *Replica) publishArchiveProgress() {
 	last, position, state := r.archiveProgress.Load(), r.core.GetArchivedPosition(), r.ledger.GetState().LogArchive
-	if modelPosition := r.core.GetArchivedModelPosition(); position != last.archivedPosition || modelPosition != last.modelPosition || state != last.state {
-		r.archiveProgress.Store(&archiveProgress{position, modelPosition, state, make(chan struct{})})
+	if position != last.archivedPosition || state != last.state {
+		r.archiveProgress.Store(&archiveProgress{position, state, make(chan struct{})})
 		close(last.superseded)
 	}
 }
 
-// AnnounceArchivedPosition tells all replicas that the log archive has every record through position, and every model through modelPosition.
-func (r *Replica) AnnounceArchivedPosition(position, modelPosition uint64) {
-	r.stepCore(func() { r.core.AnnounceArchivedPosition(position, modelPosition) })
+// AnnounceArchivedPosition tells all replicas that the log archive has every record through position, with its model.
+func (r *Replica) AnnounceArchivedPosition(position uint64) {
+	r.stepCore(func() { r.core.AnnounceArchivedPosition(position) })
 }
 
 // GetArchivedPosition returns the highest announced position that this process has heard of.
 func (r *Replica) GetArchivedPosition() uint64 { return r.archiveProgress.Load().archivedPosition }
 
-// GetArchivedModelPosition is GetArchivedPosition for the position through which the archive also has every large model.
-func (r *Replica) GetArchivedModelPosition() uint64 { return r.archiveProgress.Load().modelPosition }
-
 // AwaitArchival returns once callers may learn of the record at position:
-// the log archive has it, with all earlier models if needsModels, or the ledger was detached at or after it.
-func (r *Replica) AwaitArchival(ctx context.Context, position uint64, needsModels bool) error {
+// the log archive has it, or the ledger was detached at or after it.
+func (r *Replica) AwaitArchival(ctx context.Context, position uint64) error {
 	for {
 		progress, state := r.archiveProgress.Load(), r.ledger.GetState()
-		if position <= progress.modelPosition || position <= progress.archivedPosition && !needsModels || position <= state.Position && !state.LogArchive.GetAttached() {
+		if position <= progress.archivedPosition || position <= state.Position && !state.LogArchive.GetAttached() {
 			return nil
 		}
 		select {

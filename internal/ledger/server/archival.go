@@ -34,13 +34,6 @@ func (s *server) openArchiver(ctx context.Context) (*archiving.Archiver, error) 
 	})
 }
 
-// markModelAccess makes the response also wait for the log archive to have the study's models.
-func (s *server) markModelAccess(ctx context.Context, studyID uint32) {
-	if study, err := s.ledger.GetStudy(studyID); err != nil || archiving.HasLargeModels(study) {
-		limits.GetCall(ctx).RevealsLargeModel = true
-	}
-}
-
 // awaitArchival delays a response, or the rejection that replaces it, until the log archive
 // has every record that it may reflect. It is the only such wait: handlers and Raft run ahead.
 func (s *server) awaitArchival(ctx context.Context, procedure string, response any) error {
@@ -49,14 +42,11 @@ func (s *server) awaitArchival(ctx context.Context, procedure string, response a
 	if state := s.ledger.GetState(); state.LogArchive.GetAttached() {
 		position = max(position, findRevealedPosition(procedure, call, response, state.Position))
 	}
-	if created, isCreation := response.(*fedfencev1.CreateStudyResponse); isCreation {
-		call.RevealsLargeModel = archiving.HasLargeModels(created.GetStudy())
-	}
-	if position <= s.replica.GetArchivedModelPosition() || position <= s.replica.GetArchivedPosition() && !call.RevealsLargeModel {
+	if position <= s.replica.GetArchivedPosition() {
 		return nil
 	}
 	call.ReleaseSlot()
-	return s.majority.runWhileReachable(ctx, func(ctx context.Context) error { return s.replica.AwaitArchival(ctx, position, call.RevealsLargeModel) })
+	return s.majority.runWhileReachable(ctx, func(ctx context.Context) error { return s.replica.AwaitArchival(ctx, position) })
 }
 
 // findRevealedPosition returns the last record of the local ledger that a response may reflect, or 0 for none.

@@ -82,9 +82,6 @@ func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequ
 	if err != nil {
 		return nil, err
 	}
-	if publish := request.GetCommand().GetPublish(); publish != nil && result.GetRejection() == nil {
-		s.markModelAccess(ctx, publish.GetStudyId())
-	}
 	return &fedfencev1.CommitResponse{Rejection: result.GetRejection(), Position: result.GetRecord().GetPosition()}, nil
 }
 

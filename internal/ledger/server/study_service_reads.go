@@ -114,7 +114,6 @@ func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModel
 
 // readModel first reserves the memory for a model of an existing study.
 func (s *server) readModel(ctx context.Context, studyID uint32, version uint64) (model, hash []byte, err error) {
-	s.markModelAccess(ctx, studyID)
 	study, _ := s.ledger.GetStudy(studyID)
 	sizeBytes := 4 * int(study.GetParameterCount())
 	if study.GetConfig().GetFedAdam() != nil {

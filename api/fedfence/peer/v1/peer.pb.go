@@ -100,10 +100,8 @@ type Envelope struct {
 	LogSuffix    *LogSuffix  `protobuf:"bytes,8,opt,name=log_suffix,json=logSuffix,proto3" json:"log_suffix,omitempty"`
 	// The log archive has every record through this position.
 	ArchivedPosition uint64 `protobuf:"varint,110,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
-	// It also has every model through this position. Large models follow their records.
-	ArchivedModelPosition uint64 `protobuf:"varint,111,opt,name=archived_model_position,json=archivedModelPosition,proto3" json:"archived_model_position,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -195,13 +193,6 @@ func (x *Envelope) GetLogSuffix() *LogSuffix {
 func (x *Envelope) GetArchivedPosition() uint64 {
 	if x != nil {
 		return x.ArchivedPosition
-	}
-	return 0
-}
-
-func (x *Envelope) GetArchivedModelPosition() uint64 {
-	if x != nil {
-		return x.ArchivedModelPosition
 	}
 	return 0
 }
@@ -1540,7 +1531,7 @@ var File_fedfence_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\xb6\x03\n" +
+	"\x1bfedfence/peer/v1/peer.proto\x12\x10fedfence.peer.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x1ffedfence/v1/round_service.proto\"\xfe\x02\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12 \n" +
@@ -1551,8 +1542,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\x12:\n" +
 	"\n" +
 	"log_suffix\x18\b \x01(\v2\x1b.fedfence.peer.v1.LogSuffixR\tlogSuffix\x12+\n" +
-	"\x11archived_position\x18n \x01(\x04R\x10archivedPosition\x126\n" +
-	"\x17archived_model_position\x18o \x01(\x04R\x15archivedModelPosition\"g\n" +
+	"\x11archived_position\x18n \x01(\x04R\x10archivedPosition\"g\n" +
 	"\tLogSuffix\x12@\n" +
 	"\x0eprevious_entry\x18\x01 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\rpreviousEntry\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"3\n" +

@@ -5,8 +5,7 @@
 //	leader                           the operator's leader preference, if there is one
 //	records/LAST-FIRST-TREEHASH      a pack: about PackBytes of consecutive records
 //	tail/LAST-FIRST-TREEHASH         the records of one moment, until a pack has them
-//	models/HH/SHA256                 a model. It or one of the next two marks is written before any record that names it
-//	pending-models/POSITION-SHA256   marks a large model that follows its record
+//	models/HH/SHA256                 a model, written before any record that names it
 //	lost-models/SHA256               marks a model of which the source had no copy
 //	access/NODE/ROLE/FILE/LAST-FIRST bytes of a file of a node's access log
 //	heartbeats/TERM                  the latest Heartbeat of that term's leader

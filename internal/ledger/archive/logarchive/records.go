@@ -24,7 +24,7 @@ type Batch struct {
 // GetLast returns the position of the last record.
 func (b Batch) GetLast() uint64 { return b.First + uint64(len(b.Records)) - 1 }
 
-// WritePack stores records permanently. The archive must have their models or those models' marks, and every earlier record.
+// WritePack stores records permanently. The archive must have their models, and every earlier record.
 func (w *Writer) WritePack(ctx context.Context, batch Batch) error {
 	return w.writeBatch(ctx, packDirectory, batch)
 }

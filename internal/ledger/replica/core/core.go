@@ -161,7 +161,7 @@ type Core struct {
 	requests requestTable
 	output   Output
 
-	archivedPosition, archivedModelPosition uint64
+	archivedPosition uint64
 }
 
 // New returns the core of a replica that has just started. The ledger must have
@@ -261,7 +261,6 @@ func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 		return
 	}
 	c.archivedPosition = max(c.archivedPosition, envelope.ArchivedPosition)
-	c.archivedModelPosition = max(c.archivedModelPosition, envelope.ArchivedModelPosition)
 	if envelope.LogSuffix != nil {
 		c.appendLogSuffix(envelope.LogSuffix)
 	}

@@ -32,7 +32,7 @@ func (c *Core) flushEnvelopes() {
 func (c *Core) flushEnvelope(recipient *peer) {
 	envelope := recipient.envelope
 	recipient.envelope, recipient.envelopeBytes = nil, 0
-	envelope.ArchivedPosition, envelope.ArchivedModelPosition = c.archivedPosition, c.archivedModelPosition
+	envelope.ArchivedPosition = c.archivedPosition
 	newProbeEnvelope := func() *peerv1.Envelope {
 		return &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: envelope.Incarnation, Probe: envelope.Probe}
 	}

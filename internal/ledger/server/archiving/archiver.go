@@ -2,8 +2,7 @@
 //
 // Every node copies its own access log, and looks for the fence. The leader copies records and models in a
 // session, announces the archived position, and decides when the ledger attaches and detaches. Invariants:
-//   - An announced position is in the archive with all earlier records and their small models, and an announced model position with all their models.
-//   - The record of an attachment follows all earlier models.
+//   - An announced position is in the archive with all earlier records and their models.
 //   - A heartbeat's position includes every record that was committed before its time.
 //   - No detachment follows a heartbeat that says "attached" by less than logarchive.DetachTimeout.
 package archiving
@@ -68,7 +67,7 @@ type Archiver struct {
 
 	// storedPosition is the archive's end as this leader last found it, or nil. It is below the announced position after a loss or a change of location.
 	storedPosition atomic.Pointer[uint64]
-	lag, modelLag  lagMeter
+	lag            lagMeter
 	failures       failureTable
 }
 

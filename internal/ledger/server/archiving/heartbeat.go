@@ -2,7 +2,6 @@ package archiving
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
@@ -68,9 +67,6 @@ func (s *session) writeHeartbeat(ctx context.Context) (err error) {
 	// Only an archive that has caught up well within the timeout is attached.
 	if err := s.writer.WriteHeartbeat(writeContext, heartbeat); err != nil || s.lag.clock.ReadTime()-startTime > s.detachTimeout*3/4 {
 		return err
-	}
-	if _, isPending := s.getFirstPendingModel(math.MaxUint64); isPending { // The attachment's record would wait for it.
-		return nil
 	}
 	return s.attachIfDue(ctx)
 }

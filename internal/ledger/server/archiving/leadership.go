@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -31,8 +30,6 @@ type leadership struct {
 	term uint64
 	// needsFullCopy is set if a newly created archive may have records: those of a write in flight when it was emptied, without their models.
 	needsFullCopy bool
-	// modelUploadNs is the time that the pending model in transfer may take beyond the timeout.
-	modelUploadNs atomic.Int64
 
 	// eventMutex is held from the decision to attach or detach until its record is applied. It guards the remaining fields.
 	eventMutex  sync.Mutex
@@ -69,7 +66,7 @@ func (l *leadership) runSessions(ctx context.Context) {
 		s := &session{leadership: l}
 		err := s.runUntilFailure(ctx, needsListing)
 		l.failures.reportResult(ctx, sessionTask, err)
-		l.failures.clearErrors(writeTask, modelTask, heartbeatTask, maintenanceTask)
+		l.failures.clearErrors(writeTask, heartbeatTask, maintenanceTask)
 		if s.hasCaughtUp {
 			needsListing, delay = errors.Is(err, logarchive.ErrDamaged), minRetryDelay
 		}
@@ -80,7 +77,7 @@ func (l *leadership) runSessions(ctx context.Context) {
 func (l *leadership) detachIfLate(ctx context.Context) {
 	l.eventMutex.Lock()
 	defer l.eventMutex.Unlock()
-	if !l.isAttached() || !l.isModelLate() && !l.measureLag().exceedsTimeout(l.detachTimeout) || l.lag.clock.ReadTime()-l.timeoutStartTime < l.detachTimeout {
+	if !l.isAttached() || !l.measureLag().exceedsTimeout(l.detachTimeout) || l.lag.clock.ReadTime()-l.timeoutStartTime < l.detachTimeout {
 		return
 	}
 	if time.Since(l.eventTime) > maxAttachDelay {

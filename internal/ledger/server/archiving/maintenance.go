@@ -146,10 +146,9 @@ func (s *session) scrubRange(ctx context.Context, object logarchive.Range) error
 		return err
 	}
 	models, err := listModels(batch)
-	models = slices.DeleteFunc(models, func(model modelReference) bool { return model.position > s.config.Replica.GetArchivedModelPosition() })
 	rand.Shuffle(len(models), func(i, j int) { models[i], models[j] = models[j], models[i] })
 	for _, model := range models[:min(len(models), maxScrubModelCount)] {
-		err = errors.Join(err, s.repairObject(s.archive.CheckModel(ctx, model.hash), func() error { return s.writeModel(ctx, writeTask, model) }))
+		err = errors.Join(err, s.repairObject(s.archive.CheckModel(ctx, model.hash), func() error { return s.writeModel(ctx, model) }))
 	}
 	return err
 }

@@ -54,7 +54,7 @@ func countBytes(batch logarchive.Batch) (sizeBytes int) {
 }
 
 // retryWrite repeats write until it succeeds or ctx ends. The timeout doubles whenever it expires.
-func (s *session) retryWrite(ctx context.Context, source task, sizeBytes int, write func(context.Context) error) error {
+func (s *session) retryWrite(ctx context.Context, sizeBytes int, write func(context.Context) error) error {
 	timeout := minAttemptTimeout + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
@@ -63,14 +63,14 @@ func (s *session) retryWrite(ctx context.Context, source task, sizeBytes int, wr
 			timeout *= 2
 		}
 		cancel()
-		if s.failures.reportResult(ctx, source, err); err == nil || timeutil.Sleep(ctx, delay) != nil {
+		if s.failures.reportResult(ctx, writeTask, err); err == nil || timeutil.Sleep(ctx, delay) != nil {
 			return err
 		}
 	}
 }
 
 func (s *session) writePack(ctx context.Context, batch logarchive.Batch) error {
-	return s.retryWrite(ctx, writeTask, countBytes(batch), func(ctx context.Context) error { return s.writer.WritePack(ctx, batch) })
+	return s.retryWrite(ctx, countBytes(batch), func(ctx context.Context) error { return s.writer.WritePack(ctx, batch) })
 }
 
 // writeTail stores records as they are applied, until ctx ends. Its writes run in group.
@@ -91,7 +91,7 @@ func (s *session) writeTail(ctx context.Context, group *errgroup.Group) error {
 		position, earlierModels = batch.GetLast(), models
 		group.Go(func() error {
 			defer slots.Release(1)
-			err := errors.Join(s.writeModels(ctx, batch, true), <-previousModels, s.awaitModelsOfAttachment(ctx, batch))
+			err := errors.Join(s.writeModels(ctx, batch), <-previousModels)
 			if models <- err; err != nil {
 				return err
 			}
@@ -112,7 +112,7 @@ func (s *session) writeTailObject(ctx context.Context, batch logarchive.Batch) (
 			return err
 		}
 	}
-	if err := s.retryWrite(ctx, writeTask, countBytes(batch), func(ctx context.Context) error { return s.writer.WriteTail(ctx, batch) }); err != nil {
+	if err := s.retryWrite(ctx, countBytes(batch), func(ctx context.Context) error { return s.writer.WriteTail(ctx, batch) }); err != nil {
 		return err
 	}
 	s.tailObjectCount.Add(1)
@@ -123,8 +123,6 @@ type modelReference struct {
 	studyID uint32
 	version uint64
 	hash    protocol.Hash
-	// position is that of the record.
-	position uint64
 }
 
 // listModels omits rollbacks, whose models are those of earlier versions.
@@ -135,38 +133,33 @@ func listModels(batch logarchive.Batch) (models []modelReference, err error) {
 			return nil, err
 		}
 		if create := record.GetCommand().GetCreateStudy(); create != nil {
-			models = append(models, modelReference{record.GetStudyId(), 0, protocol.Hash(create.GetModelHash()), record.GetPosition()})
+			models = append(models, modelReference{record.GetStudyId(), 0, protocol.Hash(create.GetModelHash())})
 		} else if publish := record.GetCommand().GetPublish(); publish != nil {
-			models = append(models, modelReference{publish.GetStudyId(), publish.GetParentVersion() + 1, protocol.Hash(publish.GetModelHash()), record.GetPosition()})
+			models = append(models, modelReference{publish.GetStudyId(), publish.GetParentVersion() + 1, protocol.Hash(publish.GetModelHash())})
 		}
 	}
 	return models, nil
 }
 
-func (s *session) writeModels(ctx context.Context, batch logarchive.Batch, defersLargeModels bool) error {
+func (s *session) writeModels(ctx context.Context, batch logarchive.Batch) error {
 	models, err := listModels(batch)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxModelWriteCount)
 	for _, model := range models {
-		group.Go(func() error {
-			if defersLargeModels {
-				return s.deferLargeModel(ctx, model)
-			}
-			return s.writeModel(ctx, writeTask, model)
-		})
+		group.Go(func() error { return s.writeModel(ctx, model) })
 	}
 	return errors.Join(err, group.Wait())
 }
 
-func (s *session) writeModel(ctx context.Context, source task, reference modelReference) error {
+func (s *session) writeModel(ctx context.Context, reference modelReference) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	model, err := s.config.ReadModel(ctx, reference.studyID, reference.version)
 	if errors.Is(err, logarchive.ErrLost) {
-		return s.retryWrite(ctx, source, 0, func(ctx context.Context) error { return s.writer.MarkModelLost(ctx, reference.hash) })
+		return s.retryWrite(ctx, 0, func(ctx context.Context) error { return s.writer.MarkModelLost(ctx, reference.hash) })
 	} else if err != nil {
 		return fmt.Errorf("read the model of study %d, version %d: %w", reference.studyID, reference.version, err)
 	}
-	return s.retryWrite(ctx, source, len(model), func(ctx context.Context) error { return s.writer.WriteModel(ctx, model) })
+	return s.retryWrite(ctx, len(model), func(ctx context.Context) error { return s.writer.WriteModel(ctx, model) })
 }

@@ -30,8 +30,6 @@ type session struct {
 	mutex sync.Mutex
 	// confirmedPosition is the end of the stored records.
 	confirmedPosition uint64
-	// pendingModels are sorted by position. Each is added before its record is confirmed.
-	pendingModels []pendingModel
 }
 
 // runUntilFailure returns logarchive.ErrDamaged if the archive has lost records, which a session with needsListing writes again.
@@ -56,7 +54,7 @@ func (s *session) runUntilFailure(ctx context.Context, needsListing bool) (err e
 		return err
 	})
 	group.Go(func() error {
-		if err := s.catchUpArchive(ctx, group, needsListing); err != nil {
+		if err := s.catchUpArchive(ctx, needsListing); err != nil {
 			return err
 		}
 		s.hasCaughtUp, s.needsFullCopy = true, false
@@ -76,21 +74,17 @@ func (s *session) renewLease(ctx context.Context) error {
 	return err
 }
 
-// confirmPosition releases the responses that wait for the stored records through position, or for the models that are no longer pending.
+// confirmPosition releases the responses that wait for the stored records through position.
 func (s *session) confirmPosition(ctx context.Context, position uint64) error {
 	for time.Now().After(*s.leaseEndTime.Load()) {
 		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
+	s.config.Replica.AnnounceArchivedPosition(position)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.confirmedPosition = max(s.confirmedPosition, position)
-	modelPosition := s.confirmedPosition
-	if len(s.pendingModels) > 0 {
-		modelPosition = min(modelPosition, s.pendingModels[0].Position-1)
-	}
-	s.config.Replica.AnnounceArchivedPosition(s.confirmedPosition, modelPosition)
 	s.storedPosition.Store(new(s.confirmedPosition))
 	return nil
 }
@@ -101,8 +95,8 @@ func (s *session) getConfirmedPosition() uint64 {
 	return s.confirmedPosition
 }
 
-// catchUpArchive fills the archive's gaps with packs, and extends it until less than a pack remains. It starts writePendingModels in group.
-func (s *session) catchUpArchive(ctx context.Context, group *errgroup.Group, needsListing bool) error {
+// catchUpArchive fills the archive's gaps with packs, and extends it until less than a pack remains.
+func (s *session) catchUpArchive(ctx context.Context, needsListing bool) error {
 	ranges, endPosition, err := s.listRanges(ctx, needsListing)
 	if err == nil {
 		err = s.checkHistory(ctx, ranges)
@@ -110,10 +104,6 @@ func (s *session) catchUpArchive(ctx context.Context, group *errgroup.Group, nee
 	if s.needsFullCopy = s.needsFullCopy && (err != nil || len(ranges) > 0); s.needsFullCopy {
 		ranges, endPosition = nil, 0
 	}
-	if err == nil && len(ranges) > 0 {
-		err = s.inheritPendingModels(ctx, slices.MaxFunc(ranges, compareEnds).Last)
-	}
-	startUploads := sync.OnceFunc(func() { group.Go(func() error { return s.writePendingModels(ctx) }) })
 	for err == nil {
 		endPosition = logarchive.FindEnd(ranges, endPosition)
 		throughPosition := s.ledger.GetState().Position
@@ -126,13 +116,10 @@ func (s *session) catchUpArchive(ctx context.Context, group *errgroup.Group, nee
 			break
 		}
 		s.failures.clearErrors(sessionTask)
-		if err := s.confirmPosition(ctx, endPosition); err != nil {
+		if err := s.confirmPosition(ctx, endPosition); err != nil || len(batch.Records) == 0 || nextIndex < 0 && batch.GetLast() == throughPosition && !s.needsFullCopy {
 			return err
 		}
-		if startUploads(); len(batch.Records) == 0 || nextIndex < 0 && batch.GetLast() == throughPosition && !s.needsFullCopy {
-			return nil
-		}
-		if err = cmp.Or(s.writeModels(ctx, batch, false), s.awaitModelsOfAttachment(ctx, batch)); err == nil {
+		if err = s.writeModels(ctx, batch); err == nil {
 			endPosition, err = batch.GetLast(), s.writePack(ctx, batch)
 		}
 	}
@@ -155,14 +142,12 @@ func (s *session) listRanges(ctx context.Context, needsListing bool) (ranges []l
 	return ranges, 0, err
 }
 
-func compareEnds(x, y logarchive.Range) int { return cmp.Compare(x.Last, y.Last) }
-
 // checkHistory refuses an archive with records that the ledger lacks. The last range's Merkle root covers all of them.
 func (s *session) checkHistory(ctx context.Context, ranges []logarchive.Range) error {
 	if err := s.config.Replica.ReadBarrier(ctx); err != nil || len(ranges) == 0 {
 		return err
 	}
-	last := slices.MaxFunc(ranges, compareEnds)
+	last := slices.MaxFunc(ranges, func(x, y logarchive.Range) int { return cmp.Compare(x.Last, y.Last) })
 	hash, err := s.ledger.GetTreeHash(last.Last)
 	if errors.Is(err, statemachine.ErrNotFound) || err == nil && !last.HasTreeHash(hash) {
 		return fmt.Errorf("the ledger lacks records that %v has through position %d, as after a rollback of the replicas' disks: stop the cluster, and restore it from the archive",

@@ -27,7 +27,6 @@ type task int
 const (
 	sessionTask task = iota
 	writeTask
-	modelTask
 	heartbeatTask
 	nodeTask
 	maintenanceTask

@@ -31,8 +31,6 @@ type Call struct {
 	request, Response admission.Reservations
 	// ArchivePosition is the highest Result.archive_position of the call's commands.
 	ArchivePosition uint64
-	// RevealsLargeModel makes the response also wait for the log archive's models.
-	RevealsLargeModel bool
 	// WaitsForMajority is set by protocol.WaitHeader.
 	WaitsForMajority bool
 	// Credential is nil unless the call needs that of a client role.
