@@ -2,27 +2,9 @@
 
 import os
 import shutil
-import signal
 
-from api_harness import Patient, SetupError, run_case, wait_until
-
-
-def stop_first_replica(cluster):
-    cluster.processes["ledger-0"].terminate()
-    cluster.processes["ledger-0"].wait()
-
-
-def wait_for_reads(cluster, index, timeout_seconds=40):
-    wait_until(
-        lambda: cluster.call_procedure("StudyService/ListStudies", {}, "reviewer", node=index)[0] == 200,
-        f"ledger-{index} to serve",
-        timeout_seconds,
-    )
-
-
-def signal_added_replicas(cluster, signal_number):
-    for name in ("ledger-1", "ledger-2"):
-        cluster.processes[name].send_signal(signal_number)
+from api_harness import Patient, run_case
+from growth_harness import check_earlier_state, grow_cluster, stop_first_replica, wait_for_reads
 
 
 def test_case(cluster, is_control):
@@ -37,29 +19,8 @@ def test_case(cluster, is_control):
     copy_path = shutil.copytree(original_path, os.path.join(cluster.directory, "second-machine"))
     cluster.start_node("ledger-0", "--node", copy_path)
     wait_for_reads(cluster, 0)
-    for name in ("ledger-1", "ledger-2"):
-        cluster.run_command("init", "add", "ledger")
-        cluster.start_node(name)
-        cluster.run_command("member", "add", name)
-    cluster.load_description()
-    wait_until(lambda: "learner" not in cluster.run_command("member", "list").stdout, "three voters")
-    stop_first_replica(cluster)
-    wait_for_reads(cluster, 1)
-    signal_added_replicas(cluster, signal.SIGSTOP)
-    cluster.start_node("ledger-0", "--node", original_path)
-    try:
-        wait_for_reads(cluster, 0, timeout_seconds=15)
-    except SetupError:
-        return True, "the original does not serve without a majority"
-    position = patient.revoke_consent(0)["position"]
-    stop_first_replica(cluster)
-    signal_added_replicas(cluster, signal.SIGCONT)
-    wait_for_reads(cluster, 1)
-    receipt = cluster.require_call("PatientService/Write", {"write": patient.sign_revocation(0)}, node=1)["receipt"]
-    return (
-        int(receipt["position"]) > int(position),
-        f"the original gave a revocation position {position}, and the majority gave the next one {receipt['position']}",
-    )
+    grow_cluster(cluster)
+    return check_earlier_state(cluster, patient, original_path)
 
 
 run_case(test_case, ledger_count=1, aggregator_count=0)

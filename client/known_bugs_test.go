@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestKnownBugTrainerThatAlwaysFailsSpendsTheWholeBudget(t *testing.T) {
+	t.Parallel()
+	p, _ := newPrivateParticipant(t, func(context.Context, *client.TrainingTask[string]) (client.Update, error) {
+		return client.Update{}, errors.New("defect of the training code")
+	})
+	p.ReadColumns = func(protocol.Field) (string, error) { return "", nil }
+	terms := newPrivateTerms()
+	terms.Privacy.Budget = 8 * terms.Privacy.Charge
+	p.grant.Terms.Document = p.mock.setRoundTerms(t, terms)
+	mustSucceed(p.Patient.Grant(t.Context(), p.grant))
+	var spending client.Spending
+	p.Patient.PersistSpendingWith(func(_ string, update func(*client.Spending)) error {
+		update(&spending)
+		return nil
+	})
+	for range 8 {
+		p.mock.runLocked(func() { p.mock.task.Round++ })
+		_, err := p.Participate(t.Context())
+		require.ErrorContains(t, err, "uploaded zeros")
+	}
+	require.Equal(t, terms.Privacy.Budget, spending.Spent, "if the device now stops earlier, update failing-training-spends-budget.md")
+}
+
+// The researcher of a study without criteria reads exact counts, so the device's absence shows that it has no record.
+func TestKnownBugDeviceWithoutRecordsIsAbsentFromAPrivateStudy(t *testing.T) {
+	t.Parallel()
+	p, _ := newPrivateParticipant(t, trainConstant)
+	p.IsEligible = func(*protocol.Terms) (bool, error) { return false, nil }
+	_, err := p.Participate(t.Context())
+	const message = "if the device now takes part, update count-discloses-absent-records.md"
+	require.ErrorIs(t, err, client.ErrNotEligible, message)
+	require.Zero(t, p.countCheckIns(), message)
+}
+
+func TestKnownBugLinkedParticipantOfOneStudyReadsNoMandateAtItsStart(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(mockStudy)
+	linked, participant := p.startProcess(nil)
+	participant.AllStudies, participant.Study = false, mockStudy
+	require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate, "if it now trains, update restarted-participant-misses-new-grant.md")
+	require.Len(t, mustSucceed(linked.SyncMandates(t.Context())), 1)
+}
