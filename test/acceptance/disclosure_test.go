@@ -64,7 +64,7 @@ func TestOnlyReviewersAndAuditorsLearnMandateIndexes(t *testing.T) {
 	e := startPrivateExchange(t, 1)
 	member := e.addMember(protocol.Ed25519)
 	e.resumeStudy()
-	e.waitForVersion(e.contributeUpdate(member, "aggregator-0", 1) + 1)
+	e.waitForVersion(e.contributeUpdateWithResends(member, "aggregator-0", 1) + 1)
 	verifier, err := audit.NewVerifier(e.Description)
 	require.NoError(t, err)
 	exportPath := filepath.Join(t.TempDir(), "export")
@@ -102,13 +102,13 @@ func TestResearcherGetsNoExactCountUnderEligibilityCriteria(t *testing.T) {
 	id, eligible := e.study.GetId(), e.addMember(protocol.Ed25519)
 	e.addMember(protocol.Ed25519)
 	e.resumeStudy()
-	e.waitForVersion(e.contributeUpdate(eligible, "aggregator-0", 1) + 1)
+	e.waitForVersion(e.contributeUpdateWithResends(eligible, "aggregator-0", 1) + 1)
 	e.requestSum()
 	e.WaitUntil("the query's round", func() bool {
 		study, _ := e.Public.GetStudy(e.Context, id)
 		return study.GetLastRound().GetQuery() != nil
 	})
-	e.waitForVersion(e.contributeUpdate(eligible, "aggregator-0", 1) + 1)
+	e.waitForVersion(e.contributeUpdateWithResends(eligible, "aggregator-0", 1) + 1)
 
 	versions, err := e.Researcher.ListVersions(e.Context, id, 1)
 	require.NoError(t, err)
@@ -165,7 +165,7 @@ func TestStudyWithSpentBudgetsOpensOnlyQueriesUntilAPatientJoins(t *testing.T) {
 	member := e.addMember(protocol.Ed25519)
 	e.resumeStudy()
 	e.waitForDiagnostic("too_few_devices")
-	lastRound := e.waitForVersion(e.contributeUpdate(member, "aggregator-0", 1) + 1).GetRound()
+	lastRound := e.waitForVersion(e.contributeUpdateWithResends(member, "aggregator-0", 1) + 1).GetRound()
 	e.waitForDiagnostic("privacy_budgets_spent")
 	require.Regexp(t, "Not publishing: +Too few patients have privacy budget left", clustertest.RequireOutput(t, e.Directory, "study", "show", "private"))
 
@@ -173,5 +173,5 @@ func TestStudyWithSpentBudgetsOpensOnlyQueriesUntilAPatientJoins(t *testing.T) {
 	round := e.waitForDiagnostic("privacy_budgets_spent").GetStudy().GetLastRound()
 	require.Equal(t, lastRound+1, round.GetNumber())
 	require.NotNil(t, round.GetQuery())
-	e.waitForVersion(e.contributeUpdate(e.addMember(protocol.Ed25519), "aggregator-0", 1) + 1)
+	e.waitForVersion(e.contributeUpdateWithResends(e.addMember(protocol.Ed25519), "aggregator-0", 1) + 1)
 }

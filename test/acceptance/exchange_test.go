@@ -109,6 +109,17 @@ func (e *exchange) resumeStudy() {
 
 // contributeUpdate uploads an update of the given number of steps to one aggregator, and returns its parent version.
 func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) uint64 {
+	return e.uploadUpdate(p, aggregator, steps, 0)
+}
+
+// contributeUpdateWithResends is contributeUpdate for tests without faults, whose round can be shorter than an upload on a slow machine.
+func (e *exchange) contributeUpdateWithResends(p *patient, aggregator string, steps byte) uint64 {
+	return e.uploadUpdate(p, aggregator, steps, 10)
+}
+
+// uploadUpdate resends an upload whose outcome is unknown at the round's deadline up to maxResendCount times.
+func (e *exchange) uploadUpdate(p *patient, aggregator string, steps byte, maxResendCount int) uint64 {
+	const resendDelay = 500 * time.Millisecond
 	device := e.Public.NewDevice(p.key)
 	for {
 		selection, err := device.CheckIn(e.Context, e.study.GetId(), p.mandate, client.OnlyAt(aggregator))
@@ -116,8 +127,11 @@ func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) u
 			upload := selection.NewUpload(1, []byte{steps, 0})
 			require.NoError(e.T, device.SignUpload(upload))
 			err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator))
-			// The client stops at the round's deadline, with an unknown outcome. A resend learns that outcome.
-			for errors.As(err, new(*client.UnavailableError)) && time.Now().After(selection.GetDeadline()) && e.Context.Err() == nil {
+			for range maxResendCount {
+				if !errors.As(err, new(*client.UnavailableError)) || time.Now().Before(selection.GetDeadline()) {
+					break
+				}
+				time.Sleep(resendDelay)
 				err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator))
 			}
 			if err == nil {

@@ -21,7 +21,7 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	early, late := e.addMember(protocol.Ed25519), e.addMember(protocol.Ed25519)
 	e.resumeStudy()
-	earlyParent := e.contributeUpdate(early, "aggregator-0", 7)
+	earlyParent := e.contributeUpdateWithResends(early, "aggregator-0", 7)
 
 	var ports freeport.Pool
 	defer ports.ReleaseAddresses()
@@ -42,7 +42,7 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	e.Public, err = client.New(description, client.Options{})
 	require.NoError(t, err)
 	defer e.Public.Close()
-	lateParent := e.contributeUpdate(late, name, 7)
+	lateParent := e.contributeUpdateWithResends(late, name, 7)
 
 	includedCount := e.waitForVersion(earlyParent + 1).GetContributorCount()
 	if lateParent != earlyParent {

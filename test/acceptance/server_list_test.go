@@ -119,5 +119,5 @@ func TestDeviceLearnsServersFromItsCheckIn(t *testing.T) {
 		return e.knowsAllServers(e.Public)
 	})
 	e.resumeStudy()
-	require.EqualValues(t, 1, e.waitForVersion(e.contributeUpdate(member, "aggregator-1", 7)+1).GetContributorCount())
+	require.EqualValues(t, 1, e.waitForVersion(e.contributeUpdateWithResends(member, "aggregator-1", 7)+1).GetContributorCount())
 }

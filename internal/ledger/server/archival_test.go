@@ -211,16 +211,28 @@ func TestArchiveHasEarlierHistoryAndAccessLogsButNoPlaintext(t *testing.T) {
 	})
 }
 
-// startRunningClock returns a function that measures the time since the call, without the pauses of the process.
-func startRunningClock(t *testing.T) func() time.Duration {
-	var clock timeutil.RunningClock
-	startTime := clock.ReadTime()
-	go func() {
-		for timeutil.Sleep(t.Context(), 25*time.Millisecond) == nil {
-			clock.ReadTime()
+// measurePauses calls operation, and returns its wall-clock duration and the part of it in which the test's process was paused.
+// A pause is a sleep of sampleInterval that ends more than minPause late.
+func measurePauses(t *testing.T, operation func()) (elapsed, paused time.Duration) {
+	const sampleInterval, minPause = 10 * time.Millisecond, 100 * time.Millisecond
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	startTime := time.Now()
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for isRunning := true; isRunning; {
+			isRunning = timeutil.Sleep(ctx, sampleInterval) == nil
+			previous := elapsed
+			elapsed = time.Since(startTime)
+			if delay := elapsed - previous - sampleInterval; delay > minPause {
+				paused += delay
+			}
 		}
-	}()
-	return func() time.Duration { return clock.ReadTime() - startTime }
+	})
+	operation()
+	cancel()
+	sampler.Wait()
+	return elapsed, paused
 }
 
 func TestFailingArchiveIsDetachedAndAttachedAgain(t *testing.T) {
@@ -240,10 +252,10 @@ func TestFailingArchiveIsDetachedAndAttachedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithArchiveTimeout(t, logarchive.DetachTimeout)
 			breakBucket(c)
-			startTime, measureRunningTime := time.Now(), startRunningClock(t)
-			position := c.sendRevocation((c.findLeaderIndex() + 1) % replicaCount)
-			require.GreaterOrEqual(t, time.Since(startTime), logarchive.DetachTimeout)
-			require.LessOrEqual(t, measureRunningTime(), 4*time.Second)
+			var position uint64
+			elapsed, paused := measurePauses(t, func() { position = c.sendRevocation((c.findLeaderIndex() + 1) % replicaCount) })
+			require.GreaterOrEqual(t, elapsed, logarchive.DetachTimeout)
+			require.LessOrEqual(t, elapsed-paused, 4*time.Second, "the process was paused for %v of %v", paused, elapsed)
 			status := c.getArchiveStatus()
 			require.False(t, status.GetState().GetAttached())
 			require.NotEmpty(t, status.GetError())

@@ -48,6 +48,12 @@ func startArchivedExchange(t *testing.T, ledgerCount int) archivedExchange {
 	return startExchangeWithArchive(t, ledgerCount, t.TempDir())
 }
 
+// startExchangeWithShippedTimeout returns replicas that detach after logarchive.DetachTimeout. A test that also applies load belongs in load_tests of test/run.
+func startExchangeWithShippedTimeout(t *testing.T, ledgerCount int) archivedExchange {
+	testprogram.RunInParallel(t)
+	return startExchangeWithOptions(t, ledgerCount, t.TempDir(), localcluster.Options{})
+}
+
 func startExchangeWithArchive(t *testing.T, ledgerCount int, location string) archivedExchange {
 	return startExchangeWithOptions(t, ledgerCount, location, localcluster.Options{LedgerArguments: longArchiveTimeout})
 }
@@ -127,7 +133,7 @@ func (e *exchange) revokeByName(log *eventLog, p *patient) {
 
 // Every client of this test was made for the lost cluster, and gets no file of its successor.
 func TestLosingEveryLedgerDiskLosesNoWriteAndNoMandate(t *testing.T) {
-	lost := startArchivedExchange(t, 3)
+	lost := startExchangeWithShippedTimeout(t, 3)
 	start, log := history.ReadClock(), new(eventLog)
 	steady, revokers := lost.enrollPatients(5), lost.enrollPatients(60)
 	stopLoad := lost.startLoad(log, slices.Concat(steady, revokers), nil)
@@ -196,8 +202,7 @@ func (e *exchange) formatRestoreTime() string {
 }
 
 func TestRestoreKeepsNoMandateIfTheLedgerContinuedWithoutItsArchive(t *testing.T) {
-	testprogram.RunInParallel(t)
-	lost := startExchangeWithOptions(t, 1, t.TempDir(), localcluster.Options{})
+	lost := startExchangeWithShippedTimeout(t, 1)
 	p, movedDirectory := lost.enrollAndGrant(), filepath.Join(t.TempDir(), "archive")
 	require.NoError(t, os.Rename(lost.archiveLocation, movedDirectory))
 	lost.changeConsent(new(eventLog), p, true)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRemovedDeviceIsInNoLaterVersionAndStaysRemovedAfterARestore(t *testing.T) {
-	lost := startArchivedExchange(t, 1)
+	lost := startExchangeWithShippedTimeout(t, 1)
 	steady, removers := lost.enrollPatients(5), lost.enrollPatients(40)
 	stopLoad := lost.startLoad(new(eventLog), slices.Concat(steady, removers), nil)
 	lost.waitForNewVersion()
