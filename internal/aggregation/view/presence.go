@@ -105,12 +105,14 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse, interval t
 		})
 	}
 	for _, known := range p.Aggregators {
-		if known.excusedSilence > 0 {
-			known.silence += interval // The tenure would exceed it too late.
+		carried := known
+		// The tenure says nothing of a stall in which the same leader has dropped the aggregator.
+		if carried.silence += interval; known.excusedSilence == 0 && (interval < stallTimeout || tenure <= carried.silence) {
+			carried.silence = max(known.silence, tenure)
 		}
-		known.silence = max(known.silence, tenure)
-		if _, reported := next.FindAggregator(known.Name); !reported && known.silence < forgetTimeout {
-			next.Aggregators = append(next.Aggregators, known)
+		carried.excuseSilence(known, interval)
+		if _, reported := next.FindAggregator(known.Name); !reported && carried.silence-carried.excusedSilence < forgetTimeout {
+			next.Aggregators = append(next.Aggregators, carried)
 		}
 	}
 	for i := range next.Aggregators {

@@ -33,3 +33,19 @@ func TestStallIsNotAnotherAggregatorsSilence(t *testing.T) {
 	}
 	require.False(t, isReadyAfter(time.Second), "repeated stalls hide no failure")
 }
+
+func TestStallBeyondTheLeadersMemoryForgetsNoAggregator(t *testing.T) {
+	v, now := New(), time.Unix(100, 0)
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{LeaderTenureMs: 600_000, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "peer"}}}, now, now)
+	confirmAfter := func(interval time.Duration) Presence {
+		now = now.Add(interval)
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{LeaderTenureMs: 900_000}, now, now)
+		return v.GetPresence()
+	}
+	require.Len(t, confirmAfter(2*forgetTimeout).ListReady(), 1)
+	require.Len(t, confirmAfter(HeartbeatInterval).ListReady(), 1)
+	for range forgetTimeout / HeartbeatInterval {
+		confirmAfter(HeartbeatInterval)
+	}
+	require.Empty(t, v.GetPresence().Aggregators)
+}
