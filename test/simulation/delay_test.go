@@ -99,8 +99,9 @@ func TestPauseOfAllServersDuringACollectionMovesNoStudy(t *testing.T) {
 
 // Neither the new leader nor the restarted aggregator knows the others, which hold every update.
 func TestAggregatorThatRestartsDuringAnElectionAwaitsTheOthers(t *testing.T) {
-	for _, delay := range []time.Duration{500 * time.Millisecond, 4 * time.Second} {
-		t.Run(delay.String(), func(t *testing.T) {
+	for _, durations := range [][2]time.Duration{{2 * time.Second, 500 * time.Millisecond}, {2 * time.Second, 4 * time.Second}, {23 * time.Second, 0}} {
+		outageDuration, delay := durations[0], durations[1]
+		t.Run(fmt.Sprint(outageDuration, "/", delay), func(t *testing.T) {
 			r := newSpreadRound(t)
 			r.runUntilBeforeClose(time.Second)
 			restarted := r.findProcess(r.getStudy(1).GetCoordinator())
@@ -109,7 +110,7 @@ func TestAggregatorThatRestartsDuringAnElectionAwaitsTheOthers(t *testing.T) {
 			}
 			restarted.crashProcess()
 			r.startAggregator(slices.Index(r.processes[:], restarted))
-			r.RunFor(2 * time.Second)
+			r.RunFor(outageDuration)
 			for _, replica := range r.Replicas {
 				replica.StartProcess()
 				for _, p := range r.processes {

@@ -22,11 +22,13 @@ func (p *publication) canAwaitShares() bool {
 // awaitsUnlistedAggregators reports whether presence may lack a holder of the round's updates
 // that has not failed. That requires both this process and the leader to have started during the round.
 func (p *publication) awaitsUnlistedAggregators(presence view.Presence) bool {
+	// This wait calls nobody, so only the time for one publication must remain.
+	const minRemainingMs = 2_000
 	now := p.config.Environment.ReadClock()
-	if now.Sub(presence.StartTime) >= p.getRoundAge() || !p.canAwaitShares() {
+	if now.Sub(presence.StartTime) >= p.getRoundAge() || p.getRemainingMs() < minRemainingMs {
 		return false
 	}
-	return !presence.Complete || now.Sub(p.config.View.GetStallEndTime(now)) < holderSilenceTimeout &&
+	return !presence.Complete || p.getRemainingMs() > publicationReserveMs && now.Sub(p.config.View.GetStallEndTime(now)) < holderSilenceTimeout &&
 		slices.ContainsFunc(p.config.ConfiguredNames, func(name string) bool {
 			_, isListed := presence.FindAggregator(name)
 			return !isListed
