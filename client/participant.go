@@ -30,6 +30,7 @@ type Participant[F any] struct {
 	AllStudies bool
 	// ReadColumns returns the values of one data field that the mandate permits. Its Columns are followed by those of the criteria.
 	// If F is a map by column, the library removes all but the field's own. Any other F must have only the listed columns.
+	// The library refuses what it cannot check, at any depth: a function, a channel, or a struct with fields other than time.Time.
 	// With criteria, F must map each column to a slice, and the library removes the rows that do not meet them.
 	// In a private study it is also called before a session's first check-in. After its error, the device spends no budget.
 	ReadColumns func(protocol.Field) (F, error)

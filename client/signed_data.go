@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -44,8 +45,8 @@ func selectSignedData[F any](data F, columns []string, criteria []protocol.Crite
 		if !slices.Equal(requestedNames, columns) {
 			return selected, MarkAppTooOld(fmt.Errorf("the values are a %T, expected a map with the columns %q, or ReadColumns", data, columns))
 		}
-		if column, isFound := findUnsignedColumn(table, columns); isFound {
-			return selected, MarkAppTooOld(fmt.Errorf("the values are a %T that has the unsigned column %q, expected one map by column", data, column))
+		if err := checkColumns(table, columns); err != nil {
+			return selected, MarkAppTooOld(err)
 		}
 		return data, nil
 	}
@@ -68,29 +69,40 @@ func selectSignedData[F any](data F, columns []string, criteria []protocol.Crite
 	if result.Len() == 0 && table.Len() > 0 {
 		return selected, &cells.MissingColumnError{Column: columns[0], Err: fmt.Errorf("the map has none of the columns %q as a key", columns)}
 	}
+	if err := checkColumns(result, columns); err != nil {
+		return selected, MarkAppTooOld(err)
+	}
 	selected, _ = reflect.TypeAssert[F](result)
 	return selected, nil
 }
 
-// findUnsignedColumn returns a key that columns lacks, of a map within slices, arrays, pointers and interfaces.
-func findUnsignedColumn(value reflect.Value, columns []string) (column string, isFound bool) {
-	switch value.Kind() {
-	case reflect.Interface, reflect.Pointer:
-		return findUnsignedColumn(value.Elem(), columns)
-	case reflect.Map:
-		for _, key := range value.MapKeys() {
-			if hasNamedColumns(value.Type()) && !slices.Contains(columns, key.String()) {
-				return key.String(), true
+// checkColumns returns an error if value has, at any depth, a string key that columns lacks or a type that can hide one.
+func checkColumns(value reflect.Value, columns []string) (err error) {
+	switch kind := value.Kind(); {
+	// The kinds before reflect.Array are numbers, bool and that of nil.
+	case kind < reflect.Array || kind == reflect.String:
+	case kind == reflect.Struct && (value.NumField() == 0 || value.Type() == reflect.TypeFor[time.Time]()):
+	case kind == reflect.Interface || kind == reflect.Pointer:
+		return checkColumns(value.Elem(), columns)
+	case kind == reflect.Map:
+		for key, element := range value.Seq2() {
+			if key.Kind() == reflect.Interface {
+				key = key.Elem()
+			}
+			if key.Kind() == reflect.String && !slices.Contains(columns, key.String()) {
+				return fmt.Errorf("the values have a %v with the unsigned column %q, expected one flat map by column", value.Type(), key.String())
+			} else if err := checkColumns(element, columns); err != nil {
+				return err
 			}
 		}
-	case reflect.Slice, reflect.Array:
-		// The kinds before reflect.Array are numbers and bool.
-		for i := 0; i < value.Len() && !isFound && value.Type().Elem().Kind() >= reflect.Array; i++ {
-			column, isFound = findUnsignedColumn(value.Index(i), columns)
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := 0; i < value.Len() && err == nil && value.Type().Elem().Kind() >= reflect.Array; i++ {
+			err = checkColumns(value.Index(i), columns)
 		}
 	default:
+		return fmt.Errorf("the values have a %v, whose columns cannot be checked: return numbers, strings or times in a slice or a map by column", value.Type())
 	}
-	return column, isFound
+	return err
 }
 
 func matchRows(table reflect.Value, criteria []protocol.Criterion) ([]bool, error) {

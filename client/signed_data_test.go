@@ -2,8 +2,12 @@ package client_test
 
 import (
 	"context"
+	"encoding/csv"
+	"maps"
 	"math"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +110,36 @@ func TestSliceOfMapsWithAnUnsignedColumnIsNotTrainedOn(t *testing.T) {
 	_, err := p.Participate(t.Context())
 	require.ErrorContains(t, err, `unsigned column "hiv_status"`)
 	base.requireNoUpload(t)
+}
+
+func TestValuesAreInspectedAtEveryDepth(t *testing.T) {
+	t.Parallel()
+	unsigned := floatTable{"hiv_status": {1}}
+	for _, test := range []struct {
+		values        any
+		expectedError string
+	}{
+		{[]any{nil, 1, "a", time.Unix(1, 0), struct{}{}, &[2][]float32{}, map[int]float32{0: 1}}, ""},
+		{[]floatTable{unsigned}, `unsigned column "hiv_status"`},
+		{map[int]any{0: map[any]int{"hiv_status": 1}}, `unsigned column "hiv_status"`},
+		{maps.All(unsigned), "iter.Seq2[string,[]float32], whose columns cannot be checked"},
+		{make(chan floatTable), "chan map[string][]float32, whose columns cannot be checked"},
+		{csv.NewReader(strings.NewReader("hiv_status")), "csv.Reader, whose columns cannot be checked"},
+	} {
+		for _, isNested := range []bool{false, true} {
+			base, p, _ := newDataParticipant[any](t, nil)
+			p.ReadColumns = func(field protocol.Field) (any, error) {
+				if isNested {
+					return map[string]any{field.Columns[0]: test.values}, nil
+				}
+				return test.values, nil
+			}
+			if _, err := p.Participate(t.Context()); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+				base.requireNoUpload(t)
+			}
+		}
+	}
 }

@@ -1,4 +1,8 @@
+import csv
+import io
 from collections import deque
+from datetime import date
+from decimal import Decimal
 from types import SimpleNamespace
 
 import numpy as np
@@ -117,6 +121,9 @@ def test_table_whose_rows_cannot_be_checked_is_refused(adult_study, table, expec
         lambda frame: next(frame.itertuples(index=False)),
         lambda frame: deque(frame.to_dict("records")),
         lambda frame: np.array(frame.to_dict("records")),
+        lambda frame: frame.to_dict("index").values(),
+        lambda frame: pa.array(frame.to_dict("records")),
+        lambda frame: [frame.set_index(frame.columns[-1], drop=False).pulse],
     ],
 )
 def test_container_of_tables_or_records_is_refused_with_an_unsigned_column(vitals_study, build_container):
@@ -124,6 +131,58 @@ def test_container_of_tables_or_records_is_refused_with_an_unsigned_column(vital
         select_signed_data(build_container(FRAME), ["pulse"], vitals_study.terms, ["pulse"])
     signed = build_container(FRAME[["pulse"]])
     assert select_signed_data(signed, ["pulse"], vitals_study.terms, ["pulse"]) is signed
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        {"pulse": FRAME},
+        {"pulse": {0: TABLE}},
+        [{"pulse": TABLE}],
+        ([{"pulse": TABLE}],),
+        pd.DataFrame({"pulse": FRAME.to_dict("records")}),
+        pa.table({"pulse": FRAME.to_dict("records")}),
+        np.zeros(1, [("pulse", [("hiv", int)])]),
+    ],
+)
+def test_unsigned_column_under_a_signed_one_is_refused(vitals_study, table):
+    with pytest.raises(TrainingCodeError, match="a column other than"):
+        select_signed_data(table, ["pulse"], vitals_study.terms, ["pulse"])
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        csv.DictReader(io.StringIO(FRAME.to_csv())),
+        pd.read_csv(io.StringIO(FRAME.to_csv()), chunksize=1),
+        (record for record in FRAME.to_dict("records")),
+        SimpleNamespace(**TABLE),
+        TABLE.items(),
+        TABLE.copy,
+    ],
+)
+def test_type_that_cannot_be_inspected_is_refused(vitals_study, adult_study, values):
+    message = f"a {type(values).__name__}, whose columns cannot be checked: return"
+    for data in values, [values], {"pulse": values}:
+        with pytest.raises(TrainingCodeError, match=message):
+            select_signed_data(data, ["pulse"], vitals_study.terms, ["pulse"])
+    with pytest.raises(TrainingCodeError, match=message):
+        select_signed_data({"age": [20] * 3, "pulse": [values] * 3}, ["pulse"], adult_study.terms, ["pulse"])
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [None, True, 1j, Decimal(1), "a", b"a", date(2027, 1, 8), np.float32(1), pd.NA, pd.NaT],
+        (np.zeros((2, 2)), np.array(None), range(3)),
+        SimpleNamespace(__dlpack__=pytest.fail),
+        FRAME.pulse.to_dict(),
+        [pd.cut(FRAME.pulse, 2), pd.Series(["a", None]), pd.Series([1, None], dtype="Int64")],
+        [pa.array([[1], None]), pa.scalar(1), pa.table({"pulse": [1]})],
+    ],
+)
+def test_scalars_arrays_and_tensors_pass_unchanged(vitals_study, values):
+    assert select_signed_data({"pulse": values}, ["pulse"], vitals_study.terms, ["pulse"])["pulse"] is values
 
 
 def test_signed_column_in_the_index_is_refused(vitals_study):

@@ -37,7 +37,7 @@ from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.query import RecordQuery, parse_query
 from fedfence.session import Selection
-from fedfence.signed_data import add_criteria_columns, check_index_alignment, select_signed_data
+from fedfence.signed_data import add_criteria_columns, check_index_alignment, reduce_table, select_signed_data
 from fedfence.spending import find_listed_mandate, get_earlier_grant_limit, list_device_mandates
 from fedfence.terms import Terms
 from fedfence.training import ClientCall, FitClient, Scalar, Update, answer_query
@@ -226,7 +226,7 @@ class Contributor:
         with _report_unreadable_records(terms := self._terms):
             records = self.read_records(list(add_criteria_columns(names, terms)))
             check_index_alignment(records, add_criteria_columns(names, terms), [])
-            return select_signed_data(records, names, terms, names) if terms and terms.criteria else records
+            return reduce_table(records, names, terms, names) if terms and terms.criteria else records
 
     def compute_terms_hash(self) -> bytes:
         return self._terms.compute_hash() if self._terms else b""

@@ -1,15 +1,25 @@
 """The reduction of an app's data to the rows and columns that the terms permit."""
 
 import itertools
-from collections import deque
-from collections.abc import Collection, Mapping, Sequence
+from array import array
+from collections.abc import Collection, Iterable, Mapping, Sequence, ValuesView
+from datetime import date, time, timedelta
+from enum import Enum
+from numbers import Number
+from pathlib import PurePath
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
 from fedfence.errors import InvalidDataError, MissingColumnError, TrainingCodeError
 from fedfence.terms import Terms
+
+# Neither these types nor their elements can name a column.
+_SCALAR_TYPES = (float, int, str, type(None), date, time, timedelta, Number, Enum, PurePath, UUID)
+_PLAIN_TYPES = (*_SCALAR_TYPES, bytes, bytearray, memoryview, array)
+_PANDAS_SCALAR_NAMES = ("NAType", "Interval", "Period")
 
 
 def add_criteria_columns(columns: Sequence[str], terms: Terms | None) -> tuple[str, ...]:
@@ -18,6 +28,13 @@ def add_criteria_columns(columns: Sequence[str], terms: Terms | None) -> tuple[s
 
 
 def select_signed_data(data: Any, columns: Sequence[str], terms: Terms, requested_names: Sequence[str]) -> Any:
+    """Return the result of reduce_table, if it can be inspected at every depth and names only `columns`."""
+    selected = reduce_table(data, columns, terms, requested_names)
+    _check_columns(selected, columns)
+    return selected
+
+
+def reduce_table(data: Any, columns: Sequence[str], terms: Terms, requested_names: Sequence[str]) -> Any:
     """Return the eligible rows of `data` with only `columns`, in a container of the same kind where possible.
 
     `data` is the app's answer to a request for `requested_names`. If it names no columns, it counts as those.
@@ -31,7 +48,6 @@ def select_signed_data(data: Any, columns: Sequence[str], terms: Terms, requeste
                 f"the data for {list(requested_names)} is a {type(data).__name__}, expected a DataFrame, a structured "
                 f"array, a mapping or a list of mappings with the columns {list(add_criteria_columns(columns, terms))}"
             )
-        _check_nested_columns(data, columns)
         return _select_rows(data, None)
     if hasattr(data, "iloc"):
         _check_index_names(data, [column for column in columns if column not in names])
@@ -73,19 +89,51 @@ def _check_index_names(table: Any, absent_columns: list[str]) -> None:
             raise TrainingCodeError(f"the signed column {column!r} is the index, expected a column: call reset_index()")
 
 
-def _check_nested_columns(data: Any, columns: Sequence[str]) -> None:
-    """Refuse a container whose elements name an unsigned column, because its kind cannot be rebuilt without that."""
-    for name in getattr(data, "_fields", None) or _list_column_names(data, columns) or ():
-        if name not in columns:
+def _check_columns(data: Any, columns: Sequence[str]) -> None:
+    """Refuse an unsigned column at any depth, because an arbitrary container cannot be rebuilt without it."""
+    names = _list_column_names(data, columns)
+    index_names = data.index.names if hasattr(data, "iloc") else ()
+    for name in (*getattr(data, "_fields", ()), *(names or ()), *index_names):
+        # A number or a date labels a row.
+        if not (name is None or isinstance(name, Number | date) or name in columns):
             raise TrainingCodeError(
                 f"the data has a {type(data).__name__} with a column other than {list(columns)}: "
-                "remove it, or return one DataFrame, structured array, mapping or list of mappings"
+                "remove it, or return one flat DataFrame, structured array, mapping or list of mappings"
             )
-    is_object_array = getattr(data, "dtype", None) is np.dtype(object) and data.ndim > 0
-    if isinstance(data, list | tuple | deque) or is_object_array:
-        for element in data:
-            if not isinstance(element, int | float | str | np.number):
-                _check_nested_columns(element, columns)
+    for element in _list_elements(data, names):
+        if not isinstance(element, _PLAIN_TYPES):
+            _check_columns(element, columns)
+
+
+def _list_elements(data: Any, names: list[Any] | None) -> Iterable[Any]:
+    """Return the elements of `data` that may name a column. Refuse every type that is not known to expose them all."""
+    if isinstance(data, _PLAIN_TYPES) or type(data).__name__ in _PANDAS_SCALAR_NAMES:
+        return ()
+    if hasattr(data, "iloc") and data.ndim == 2:
+        return (column for _, column in data.items())
+    if names is not None:
+        return (data[name] for name in names)
+    if isinstance(dtype := getattr(data, "dtype", None), np.dtype):
+        return np.asarray(data).flat if dtype.hasobject else ()
+    if isinstance(data, Sequence | ValuesView | set | frozenset):
+        return data
+    # Arrow arrays and scalars, and Series with a dtype that NumPy lacks.
+    for method in "to_pylist", "as_py", "to_list":
+        if hasattr(data, method):
+            return [getattr(data, method)()]
+    # A tensor has only numbers, and may be on a GPU.
+    if hasattr(data, "__dlpack__"):
+        return ()
+    if hasattr(data, "__array__") or hasattr(data, "__array_interface__"):
+        return [np.asarray(data)]
+    raise _build_type_error(data)
+
+
+def _build_type_error(data: Any) -> TrainingCodeError:
+    return TrainingCodeError(
+        f"the data has a {type(data).__name__}, whose columns cannot be checked: "
+        "return its values in a list, an array, a tensor, a DataFrame or a mapping by column"
+    )
 
 
 def _list_column_names(data: Any, columns: Sequence[str]) -> list[Any] | None:
@@ -94,9 +142,11 @@ def _list_column_names(data: Any, columns: Sequence[str]) -> list[Any] | None:
     for owner, attribute in (getattr(data, "dtype", None), "names"), (data, "column_names"), (data, "columns"):
         if (names := getattr(owner, attribute, None)) is not None:
             return list(names)
+    if not hasattr(data, "keys"):
+        return None
     # A Series is a column, or else one record whose index has the names.
-    keys = data.keys() if hasattr(data, "keys") else ()
-    return list(keys) if any(column in keys for column in columns) else None
+    keys = data.keys()
+    return list(keys) if not hasattr(data, "iloc") or any(column in keys for column in columns) else None
 
 
 def _list_present_columns(names: Collection[Any], columns: Sequence[str], terms: Terms) -> list[str]:
@@ -110,6 +160,8 @@ def _list_present_columns(names: Collection[Any], columns: Sequence[str], terms:
 
 def _select_rows(values: Any, is_eligible: list[bool] | None) -> Any:
     if is_eligible is not None:
+        if not hasattr(values, "__len__"):
+            raise _build_type_error(values)
         if len(values) != len(is_eligible):
             raise InvalidDataError(f"a column has {len(values)} values, and the criteria's have {len(is_eligible)}")
         is_array = hasattr(values, "ndim")
