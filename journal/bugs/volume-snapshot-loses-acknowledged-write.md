@@ -12,7 +12,7 @@
      It skips one that would end only a later grant. `FedfenceReplicasDiverged` fires while `quarantine/` has a diverged ledger.
   3. Such a cold start raises the Raft term to the Unix time in seconds.
 - **What failed:** Saving only committed revocations would not have sufficed, because a replica stores the commit index with its next write. So the last acknowledged entry looks uncommitted after a crash.
-  Resubmitting such an entry equals a delayed copy of the request, so only signed writes and commands with an expiry qualify.
+  Resubmitting such an entry equals a delayed copy of the request, so only signed and expiring revocations qualify, and [only if they end no later grant](resubmission-ends-later-grant.md).
   With parts 1 and 2, the case passed in only 2 of 6 runs. In the two failures whose logs were read, B and C had reused the term in which A had led. Raft took A's entry for theirs, and A served with
   other records for 3 s, until the Merkle roots were compared. With part 3 it passed 6 of 6.
 - **What remains impossible:** Without an archive, B and C have exactly the disks that they would have if A had crashed before the revocation. A majority must elect then, so it also elects here.

@@ -65,6 +65,6 @@ func (r *Replica) ObserveArchiveEnd(position uint64) {
 }
 
 // DrainSavedRevocations calls that method of storage.Storage.
-func (r *Replica) DrainSavedRevocations(resubmit func([]*v1.Record) error) error {
+func (r *Replica) DrainSavedRevocations(resubmit func(records []*v1.Record, isCommitted bool) error) error {
 	return r.storage.DrainSavedRevocations(resubmit)
 }

@@ -23,7 +23,9 @@ const (
 // resubmitSavedRevocations submits the revocations that the replica had at its start, and that the majority lacks.
 func (s *server) resubmitSavedRevocations(ctx context.Context) {
 	for delay := minResubmissionDelay; ; delay = min(2*delay, maxResubmissionDelay) {
-		err := s.replica.DrainSavedRevocations(func(records []*fedfencev1.Record) error { return s.resubmitRevocations(ctx, records) })
+		err := s.replica.DrainSavedRevocations(func(records []*fedfencev1.Record, isCommitted bool) error {
+			return s.resubmitRevocations(ctx, records, isCommitted)
+		})
 		if err == nil || timeutil.Sleep(ctx, delay) != nil {
 			return
 		}
@@ -31,14 +33,14 @@ func (s *server) resubmitSavedRevocations(ctx context.Context) {
 	}
 }
 
-func (s *server) resubmitRevocations(ctx context.Context, records []*fedfencev1.Record) error {
+func (s *server) resubmitRevocations(ctx context.Context, records []*fedfencev1.Record, isCommitted bool) error {
 	// The barrier waits until the replica serves.
 	if err := s.replica.ReadBarrier(ctx); err != nil {
 		return err
 	}
 	var acceptedCount, rejectedCount atomic.Int64
 	err := runInRecordOrder(records, func(record *fedfencev1.Record) error {
-		if isNeeded, err := s.ledger.NeedsResubmission(record); !isNeeded {
+		if isNeeded, err := s.ledger.NeedsResubmission(record, isCommitted); !isNeeded {
 			return err
 		}
 		rejection, err := s.submitRevocation(ctx, record.GetCommand())

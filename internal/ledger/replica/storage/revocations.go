@@ -26,22 +26,26 @@ import (
 const (
 	revocationDirectoryName = "revocations"
 	revocationFileSuffix    = ".records"
+	committedFilePrefix     = "committed"
 	// maxScannedBytes of a diverged ledger's last records are searched, because the position at which it diverged is unknown.
 	maxScannedBytes = 512 << 20
 	scanPageLength  = 256
 )
 
-func isSignedRevocation(command *v1.Command) bool {
-	return command.GetRevocation() != nil || command.GetDeviceRemoval() != nil
+func isRevocation(command *v1.Command) bool {
+	return command.GetRevocation() != nil || command.GetDeviceRemoval() != nil ||
+		command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRevokeCredential() != nil
 }
 
-func isStaffRevocation(command *v1.Command) bool {
-	return command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRevokeCredential() != nil
+// isSafeWithoutCommit reports whether command has no effect but to end mandates, and its sender expects
+// a late copy, because it is signed or expires. Any other revocation permanently bars a key or an account.
+func isSafeWithoutCommit(command *v1.Command) bool {
+	revocation := command.GetRegistrarRevoke()
+	return command.GetRevocation() != nil || revocation != nil && !revocation.GetClosesAccount() && command.GetValidity().GetExpiryMs() != 0
 }
 
-// saveUncommittedRevocations covers the entries whose commit this replica did not record before it stopped. Most were
-// never acknowledged, so it saves only commands whose senders expect a late copy: signed ones, and those that expire.
-// A late key replacement does not fail safe, because it can lock the patient out.
+// saveUncommittedRevocations covers the entries whose commit this replica did not record before it stopped.
+// Nothing distinguishes an acknowledged one from one that timed out. Each record gets the last committed position.
 func (s *Storage) saveUncommittedRevocations(content *raftlog.Content) error {
 	var records []*v1.Record
 	state := s.ledger.GetState()
@@ -49,8 +53,8 @@ func (s *Storage) saveUncommittedRevocations(content *raftlog.Content) error {
 		decoded, _ := core.DecodeEntry(entry) // RunApplyTask reports the error if the entry commits.
 		state.TimeMs = max(state.TimeMs, decoded.TimeMs)
 		for _, command := range decoded.Commands {
-			if isSignedRevocation(command) || command.GetRegistrarRevoke() != nil && command.GetValidity().GetExpiryMs() != 0 {
-				records = append(records, &v1.Record{FormatVersion: state.ClusterVersion, TimeMs: state.TimeMs, Command: command})
+			if isSafeWithoutCommit(command) {
+				records = append(records, &v1.Record{FormatVersion: state.ClusterVersion, Position: state.Position, TimeMs: state.TimeMs, Command: command})
 			}
 		}
 	}
@@ -73,7 +77,7 @@ func (s *Storage) saveDivergedRevocations() error {
 	if err != nil {
 		s.options.Logger.Error("the earlier revocations of the diverged ledger are unreadable", "error", err)
 	}
-	return s.saveRevocations("committed", records)
+	return s.saveRevocations(committedFilePrefix, records)
 }
 
 // listLastRevocations returns them in position order, also with an error.
@@ -83,7 +87,7 @@ func listLastRevocations(ledger *statemachine.Ledger) (revocations []*v1.Record,
 		var records []*v1.Record
 		records, err = ledger.ListRecords(afterPosition, position, maxScannedBytes)
 		for _, record := range slices.Backward(records) {
-			if scannedBytes += proto.Size(record); isSignedRevocation(record.Command) || isStaffRevocation(record.Command) {
+			if scannedBytes += proto.Size(record); isRevocation(record.Command) {
 				prepareResubmission(record)
 				revocations = append(revocations, record)
 			}
@@ -124,8 +128,8 @@ func (s *Storage) saveRevocations(namePrefix string, records []*v1.Record) error
 }
 
 // DrainSavedRevocations passes each file of revocations that Open has saved to resubmit, and deletes it unless that fails.
-// The ledger usually has them already. A record that was not known to be committed has position 0.
-func (s *Storage) DrainSavedRevocations(resubmit func([]*v1.Record) error) error {
+// The ledger usually has them already. isCommitted is false for the records of saveUncommittedRevocations.
+func (s *Storage) DrainSavedRevocations(resubmit func(records []*v1.Record, isCommitted bool) error) error {
 	names, err := s.options.FS.List(s.options.getPath(revocationDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -138,7 +142,7 @@ func (s *Storage) DrainSavedRevocations(resubmit func([]*v1.Record) error) error
 		path := s.options.getPath(revocationDirectoryName, name)
 		records, fileErr := s.readRevocations(path)
 		if fileErr == nil {
-			fileErr = resubmit(records)
+			fileErr = resubmit(records, strings.HasPrefix(name, committedFilePrefix))
 		}
 		if fileErr == nil {
 			fileErr = s.options.FS.Remove(path)

@@ -14,11 +14,12 @@ import (
 )
 
 // requireSavedCommands also checks that only a successful resubmission deletes them.
-func requireSavedCommands(t *testing.T, s *Storage, expected ...*v1.Command) {
-	require.ErrorIs(t, s.DrainSavedRevocations(func([]*v1.Record) error { return io.EOF }), io.EOF)
+func requireSavedCommands(t *testing.T, s *Storage, expectsCommitted bool, expected ...*v1.Command) {
+	require.ErrorIs(t, s.DrainSavedRevocations(func([]*v1.Record, bool) error { return io.EOF }), io.EOF)
 	var actual []*v1.Record
 	for range 2 {
-		require.NoError(t, s.DrainSavedRevocations(func(records []*v1.Record) error {
+		require.NoError(t, s.DrainSavedRevocations(func(records []*v1.Record, isCommitted bool) error {
+			require.Equal(t, expectsCommitted, isCommitted)
 			actual = append(actual, records...)
 			return nil
 		}))
@@ -37,12 +38,14 @@ func TestStartSavesTheRevocationsOfUncommittedEntries(t *testing.T) {
 	withoutExpiry := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: new(v1.RegistrarRevoke)}}
 	expiring := &v1.Command{Kind: withoutExpiry.Kind, Validity: &v1.Validity{ClusterVersion: statemachine.MaxClusterVersion, ExpiryMs: 1}}
 	rotation := &v1.Command{Kind: &v1.Command_RotateKey{RotateKey: new(v1.RotateKey)}, Validity: expiring.Validity}
-	appendCommands(t, s, false, revocation, withoutExpiry, expiring, rotation)
+	closure := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: &v1.RegistrarRevoke{ClosesAccount: true}}, Validity: expiring.Validity}
+	removal := &v1.Command{Kind: &v1.Command_DeviceRemoval{DeviceRemoval: revocation.GetRevocation()}}
+	appendCommands(t, s, false, revocation, withoutExpiry, expiring, rotation, closure, removal)
 	for range 2 {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		s = openStorage(t, disk)
 	}
-	requireSavedCommands(t, s, revocation, expiring)
+	requireSavedCommands(t, s, false, revocation, expiring)
 }
 
 func TestDivergedLedgerSavesItsRevocationsBeforeTheQuarantine(t *testing.T) {
@@ -61,7 +64,7 @@ func TestDivergedLedgerSavesItsRevocationsBeforeTheQuarantine(t *testing.T) {
 	restarted := openStorage(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	require.Zero(t, restarted.GetLedger().GetState().Position)
 	require.Equal(t, 1, restarted.CountDivergedLedgers())
-	requireSavedCommands(t, restarted, first, last)
+	requireSavedCommands(t, restarted, true, first, last)
 }
 
 func TestCommittedKeyReplacementKeepsItsGenerationButNoExpiry(t *testing.T) {
