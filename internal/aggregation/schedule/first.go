@@ -25,6 +25,11 @@ func NewFirstAppointments(cluster *protocol.Cluster, studyID uint32, enrolledCou
 	return &FirstAppointments{NewBenchmarkKey(cluster.ID), studyID, allocation, rotation.Round{Plan: plan, DueMs: startTimeMs, OpenMs: startTimeMs, DurationMs: durationMs}}
 }
 
+// OmitAllowance is for the aggregators of cluster versions 1 to 3, which open each round as soon as the previous one is published.
+func (f *FirstAppointments) OmitAllowance() {
+	f.round.AllowanceMs = 1 // 0 selects the largest allowance.
+}
+
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
 func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protocol.Appointment {
 	draw, startMs := f.key.ComputeDraw(device), f.round.OpenMs

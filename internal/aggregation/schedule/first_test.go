@@ -27,3 +27,17 @@ func TestAlignedStudiesInviteFewerDevicesToTheirFirstRounds(t *testing.T) {
 		require.InEpsilon(t, expectedCohortCount*3000, count, 0.03)
 	}
 }
+
+func TestFirstAppointmentsWithoutAnAllowanceStayInTheFirstHalfOfConsecutiveRounds(t *testing.T) {
+	const durationMs, patientCount = 4000, 15_000
+	first := NewFirstAppointments(testCluster, 1, patientCount, rotation.Limits{CohortSize: 1500, FirstOverbooking: 2.3}, testStartMs, durationMs)
+	findLatestOffsetMs := func() (offsetMs uint32) {
+		for index := range uint32(patientCount) {
+			offsetMs = max(offsetMs, first.Get(index, getDeviceID(index)).DelayMs%durationMs)
+		}
+		return offsetMs
+	}
+	require.Greater(t, findLatestOffsetMs(), uint32(durationMs/2))
+	first.OmitAllowance()
+	require.Less(t, findLatestOffsetMs(), uint32(durationMs/2))
+}

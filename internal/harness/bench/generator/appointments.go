@@ -16,10 +16,14 @@ func (g *generator) newAppointmentSetter() func(*simulatedDevice) {
 		demands = append(demands, schedule.Demand{Round: round, DeviceCount: deviceCount})
 	}
 	var appointments []*schedule.FirstAppointments
+	isClusterVersion4 := len(g.population.patients) > 0 && g.population.patients[0].keyPosition > 0
 	for i, s := range g.population.studies {
 		allocation := schedule.AllocateCapacity(demands[i], 0, schedule.ComputeLoad(demands[i], demands), make([]schedule.Server, len(g.run.Cluster.Aggregators)))
 		limits := rotation.Limits{CohortSize: uint32(s.CohortSize), FirstOverbooking: allocation.FirstOverbooking}
 		appointments = append(appointments, schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, s.EnrolledCount, limits, demands[i].Round.DueMs, demands[i].Round.DurationMs))
+		if !isClusterVersion4 {
+			appointments[i].OmitAllowance()
+		}
 	}
 	return func(d *simulatedDevice) {
 		for _, m := range d.owner.memberships {
