@@ -38,6 +38,8 @@ The other, `TestTransfersAndProcessingOutlastTheStallTimeout`, tests a timeout o
 
 - **A fixed `RAPID_SEED` broke `TestNoHistoryExceedsASignedBudget`** under the race detector. It draws batches until one exhausts a budget, and drew the same five histories 40 times. Each batch now offsets the seed.
 - **The rolling upgrade failed** because of [the load generator](../bugs/generator-appointments-drift-at-earlier-release.md).
+- **`TestFollowDeliversChangesAndEndsOnDrain` counted one grant twice,** once, under the race detector. By the code, a follower applied the grant during the snapshot, and then sent it again as a change, which a view tolerates.
+  The set-up now lets that follower catch up first. No other model has reviewed this change.
 - **`GOMAXPROCS=8` serialized the acceptance tests,** whose own bound was one test per eight cores. That bound is now four.
 
 ## Reviews of changed tests
@@ -45,6 +47,10 @@ The other, `TestTransfersAndProcessingOutlastTheStallTimeout`, tests a timeout o
 Models that had not written the changes reviewed them. They found three fault tests loosened, by a longer archive timeout, a bound on the product's own clock, and a resend after faults. 85d44d60 restores those.
 Python's test of the watchdog had an injected margin, and has the real one again, in a longer round.
 Two Python changes remain slightly less strict: the helper `run_round` also repeats a round whose training timed out, and the test of attendance uses a new participant for its second session.
+
+## The main job
+
+At 685dd7fc, once each: the demo on synthetic beats and on MIT-BIH had no violation in 71 versions each, and `faults.json` passed without one.
 
 ## What remains
 

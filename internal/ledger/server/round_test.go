@@ -161,6 +161,8 @@ func TestFollowDeliversChangesAndEndsOnDrain(t *testing.T) {
 	c := startCluster(t)
 	c.createStudy()
 	patient := c.addParticipant()
+	// A grant that applies during the snapshot can also follow it as a change, so the replica first catches up.
+	c.waitUntilServing(1)
 	stream, err := c.connectAs(pki.RoleAggregator, 1).Follow(c.ctx, &fedfencev1.FollowRequest{})
 	require.NoError(t, err)
 	defer stream.Close()
