@@ -8,6 +8,7 @@
 - **Why it seemed intermittent:** Rounds 2 to 7 overlap the recovery windows of the upgrades, and from round 10 on the aggregators' own appointments prevail.
   Round 8 fits between two windows only if the replicas restart quickly. So the test failed on a fast machine, and passed on a slower one.
 - **Wrong guess:** That a stall of the shared disk had delayed the round. The same round failed again without one.
-- **Fix:** Against a cluster that was set up below version 4, the first appointments have no allowance. The test's limits, timing, workload and seed are unchanged.
+- **Fix:** Against a cluster that was set up below version 4, the first appointments have no allowance. The test's limits, schedule, workload file and seed are unchanged.
+  Another model checked the change, and found the test as strict. It then passed four of four runs. Round 8 filled in its first half in each, and lay outside the recovery windows in one.
 - **Test:** `TestFirstAppointmentsWithoutAnAllowanceStayInTheFirstHalfOfConsecutiveRounds`, and the rolling upgrade.
 - **Cost:** None. Runs against cluster version 4 have the same appointments.

@@ -44,8 +44,9 @@ The other, `TestTransfersAndProcessingOutlastTheStallTimeout`, tests a timeout o
 
 ## Reviews of changed tests
 
-Models that had not written the changes reviewed them. They found three fault tests loosened, by a longer archive timeout, a bound on the product's own clock, and a resend after faults. 85d44d60 restores those.
-Python's test of the watchdog had an injected margin, and has the real one again, in a longer round.
+Models that had not written the changes reviewed them. They found three fault tests loosened, by a longer archive timeout, a bound on the product's own clock, and a resend after faults. 85d44d60 restores the shipped timeout in the two tests under load, and forbids the resend after a fault.
+The bound of 4 s still leaves out pauses that the test samples itself, and the archive's tests without load have a timeout of 1 h.
+Python's test of the watchdog had an injected margin, and has the real formula again. Its round has 40 s instead of 5 s, so the margin is about 4 s instead of 0.5 s.
 Two Python changes remain slightly less strict: the helper `run_round` also repeats a round whose training timed out, and the test of attendance uses a new participant for its second session.
 
 ## The main job

@@ -77,7 +77,9 @@ func (r *Replicator) chooseMirror(candidates []view.Peer, failedNames ...string)
 	var hasRemote, hasSlowRemote bool
 	for _, peer := range candidates {
 		isRemote, failures := peer.Site != self.Site, r.copyFailures.getSeries(peer.Name)
-		hasSlowRemote = hasSlowRemote || isRemote && failures.isPeerLinked
+		takesNoCopies := failures.isPeerLinked && now.Sub(failures.endTime) < copyRetryInterval
+		// Answers between failures can also be from between two partitions, so one must follow the latest failure.
+		hasSlowRemote = hasSlowRemote || isRemote && takesNoCopies && !r.config.Links.GetActivityTime(peer.Name).Before(failures.endTime)
 		if hasRemote = hasRemote || isRemote; slices.Contains(failedNames, peer.Name) || !isRemote && hasRemote && !hasSlowRemote {
 			continue
 		}
@@ -89,7 +91,7 @@ func (r *Replicator) chooseMirror(candidates []view.Peer, failedNames ...string)
 			penalty = silentPenalty
 		case now.Before(link.RetryTime):
 			penalty, hasSlowRemote = slowPenalty, hasSlowRemote || isRemote
-		case failures.isPeerLinked && now.Sub(failures.endTime) < copyRetryInterval, link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
+		case takesNoCopies, link.StallDuration > r.config.Links.GetTimeouts(peer.Name).Hedge:
 			penalty = slowPenalty
 		default:
 			return peer, true

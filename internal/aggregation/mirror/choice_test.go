@@ -88,3 +88,19 @@ func TestMirrorInTheOwnSiteReplacesARemoteOneThatAnswersAndTakesNoCopies(t *test
 		}
 	}
 }
+
+func TestMirrorInTheOwnSiteTakesNoCopyInASecondPartition(t *testing.T) {
+	e, v, links := &remoteFailure{fixedClock{now: time.Unix(100, 0)}}, view.New(), new(node.LinkHealth)
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{
+		{Name: "self", Site: "a", ProcessId: 1}, {Name: "local", Site: "a", ProcessId: 2}, {Name: "remote", Site: "b", ProcessId: 3},
+	}}, e.now, e.now)
+	r, copies := New(Config{Name: "self", View: v, Links: links, Environment: e}), []Copy{{Header: new(fedfencev1.UpdateHeader)}}
+	for partitionIndex := range 3 {
+		for range 2 {
+			e.now = e.now.Add(time.Millisecond)
+			require.Nil(t, r.sendCopies(copies), "partition %d", partitionIndex)
+		}
+		e.now = e.now.Add(3 * time.Second)
+		links.RecordProbe("remote", e.now, e.now, true)
+	}
+}

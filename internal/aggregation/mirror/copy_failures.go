@@ -17,7 +17,7 @@ type copyFailures struct {
 // failureSeries describes the failed batches since a peer last took copies.
 type failureSeries struct {
 	startTime, endTime time.Time
-	// isPeerLinked is set once the peer has answered between two failures, which a partition cannot explain.
+	// isPeerLinked is set once the peer has answered between two failures, which one partition cannot explain.
 	isPeerLinked bool
 }
 
