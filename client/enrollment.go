@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -31,6 +33,20 @@ func (c *Client) IssueEnrollmentCodes(
 		request.PatientIds = append(request.PatientIds, patient[:])
 	}
 	return callLedger(ctx, c, transport.Call{}, options, (*transport.Services).IssueEnrollmentCodes, request)
+}
+
+// CancelInvitations ends the unused first codes of up to 1,000 patients, and ignores those who are enrolled.
+// A code that IssueEnrollmentCodes returns afterwards works. It requires the registrar role and cluster version 4.
+func (c *Client) CancelInvitations(ctx context.Context, patients []protocol.PatientID, options ...CallOption) error {
+	request := &fedfencev1.CancelInvitationsRequest{RequestId: newRequestID()}
+	for _, patient := range patients {
+		request.PatientIds = append(request.PatientIds, patient[:])
+	}
+	_, err := callCommand(ctx, c, transport.Call{}, options, (*transport.Services).CancelInvitations, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("cancelling earlier codes needs cluster version 4, so upgrade every replica: %w", err)
+	}
+	return err
 }
 
 // RedeemEnrollmentCode registers key as the patient key that code allows. Store

@@ -216,7 +216,8 @@ func (l *LinkedPatient) sendRevocations(ctx context.Context, request RevocationR
 			return append(receipts, later...), err
 		}
 		var active []RevokedMandate
-		for _, listed := range response.GetMandates() {
+		// The portal offers to renew a suspended mandate until it is revoked.
+		for _, listed := range slices.Concat(response.GetMandates(), response.GetSuspendedMandates()) {
 			isCovered := request.isPending() || l.hasEndedMandate(request, listed.GetGrant(), listed.GetPosition(), listed.GetStudyName())
 			if isCovered && listed.GetPosition() < positionLimit {
 				active = appendRevokedMandate(active, request.Study, listed.GetGrant(), listed.GetPosition())

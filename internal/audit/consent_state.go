@@ -111,7 +111,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		err = s.applyRestore(kind.Restore, record.GetPosition())
 	case *fedfencev1.Command_ReconcileAccounts:
 		s.reconcileAccounts(record.GetCommand().GetActor())
-	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss: // They affect no rule.
+	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss, *fedfencev1.Command_CancelInvitations: // They affect no rule.
 	case *fedfencev1.Command_LogArchiveEvent:
 		s.ArchiveEventCount++
 	case *fedfencev1.Command_RotateSecret:

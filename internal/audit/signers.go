@@ -33,7 +33,9 @@ func (s *state) checkSigner(patient *patientState, entry Entry) error {
 		return nil
 	}
 	last := patient.getConsent(revocation.Study)
-	if !last.IsActive || last.Position != revocation.GrantPosition {
+	isSuspended := s.FormatVersion >= archiveFormatVersion && last.WasGranted && patient.RevokeAllPosition == s.RestorePosition &&
+		last.Position < s.RestorePosition && s.Studies[last.Study-1].Mandates[last.MandateIndex].GrantPosition == last.Position
+	if !last.IsActive && !isSuspended || last.Position != revocation.GrantPosition {
 		return fmt.Errorf("device revocation names position %d, which is not that of the active mandate", revocation.GrantPosition)
 	}
 	if !slices.Contains(last.DeviceFingerprints, signerKey.Fingerprint()) {

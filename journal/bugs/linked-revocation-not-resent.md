@@ -7,6 +7,6 @@
 - **Fix:** The answered request keeps `last_ended_grant`: the cluster ID and the position of the latest grant that it ended. Under a successor, the device revokes each listed mandate of the request's studies
   whose grant signs that cluster or an earlier one, up to that position. It never adopts such a mandate. A grant that signs the successor is a later decision, and stays.
 - **Rejected:** Resending by study name, which ends a later grant. Storing only the ended grants' nonces, which misses an earlier grant that the restore revives with them.
-- **Remains:** The ledger lists no suspended mandate to a device, so after an incomplete restore the portal can offer to renew one that the patient had revoked there.
+- **Related:** [Suspended mandates](portal-renews-device-revoked-mandate.md) were left out at first.
 - **Test:** `TestLinkedDeviceResendsAnAcknowledgedRevocationAfterARestore`, which fails without the fix, and `test_linked_device_resends_what_only_a_predecessor_has_answered`.
 - **Cost:** A new optional key in the revocation file, and at least one read of the mandates for each answered revocation after a restore.

@@ -328,6 +328,9 @@ type ListDeviceMandatesResponse struct {
 	Cluster  *ClusterInfo     `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The key authorizations of the current key generation, oldest first. Empty unless a grant has a signer_key.
 	KeyAuthorizations []*SignedPayload `protobuf:"bytes,50,rep,name=key_authorizations,json=keyAuthorizations,proto3" json:"key_authorizations,omitempty"`
+	// The unexpired mandates that name the device, and that a restore has suspended. They permit no training.
+	// Each has only grant, position and study_name. A device revocation of one keeps the portal from offering its renewal.
+	SuspendedMandates []*DeviceMandate `protobuf:"bytes,410,rep,name=suspended_mandates,json=suspendedMandates,proto3" json:"suspended_mandates,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -390,6 +393,13 @@ func (x *ListDeviceMandatesResponse) GetKeyAuthorizations() []*SignedPayload {
 	return nil
 }
 
+func (x *ListDeviceMandatesResponse) GetSuspendedMandates() []*DeviceMandate {
+	if x != nil {
+		return x.SuspendedMandates
+	}
+	return nil
+}
+
 var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
@@ -423,13 +433,14 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\b \x01(\tR\tstudyNameJ\x04\b\t\x10\n" +
-	"\"\xf4\x01\n" +
+	"\"\xc0\x02\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +
 	"\bmandates\x18\x02 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\bmandates\x122\n" +
 	"\acluster\x18\x03 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12I\n" +
-	"\x12key_authorizations\x182 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x11keyAuthorizations2\xdd\x01\n" +
+	"\x12key_authorizations\x182 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x11keyAuthorizations\x12J\n" +
+	"\x12suspended_mandates\x18\x9a\x03 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\x11suspendedMandates2\xdd\x01\n" +
 	"\rDeviceService\x12e\n" +
 	"\x12ListDeviceMandates\x12&.fedfence.v1.ListDeviceMandatesRequest\x1a'.fedfence.v1.ListDeviceMandatesResponse\x12e\n" +
 	"\x12ReportDeviceStatus\x12&.fedfence.v1.ReportDeviceStatusRequest\x1a'.fedfence.v1.ReportDeviceStatusResponseB\xb7\x01\n" +
@@ -461,22 +472,23 @@ var file_fedfence_v1_device_service_proto_goTypes = []any{
 	(*ClusterInfo)(nil),                // 9: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_device_service_proto_depIdxs = []int32{
-	5, // 0: fedfence.v1.ReportDeviceStatusRequest.statuses:type_name -> fedfence.v1.DeviceStatus
-	6, // 1: fedfence.v1.DeviceMandate.grant:type_name -> fedfence.v1.SignedPayload
-	7, // 2: fedfence.v1.DeviceMandate.signed_terms:type_name -> fedfence.v1.Terms
-	8, // 3: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
-	3, // 4: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
-	9, // 5: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	6, // 6: fedfence.v1.ListDeviceMandatesResponse.key_authorizations:type_name -> fedfence.v1.SignedPayload
-	2, // 7: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
-	0, // 8: fedfence.v1.DeviceService.ReportDeviceStatus:input_type -> fedfence.v1.ReportDeviceStatusRequest
-	4, // 9: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
-	1, // 10: fedfence.v1.DeviceService.ReportDeviceStatus:output_type -> fedfence.v1.ReportDeviceStatusResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: fedfence.v1.ReportDeviceStatusRequest.statuses:type_name -> fedfence.v1.DeviceStatus
+	6,  // 1: fedfence.v1.DeviceMandate.grant:type_name -> fedfence.v1.SignedPayload
+	7,  // 2: fedfence.v1.DeviceMandate.signed_terms:type_name -> fedfence.v1.Terms
+	8,  // 3: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
+	3,  // 4: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
+	9,  // 5: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	6,  // 6: fedfence.v1.ListDeviceMandatesResponse.key_authorizations:type_name -> fedfence.v1.SignedPayload
+	3,  // 7: fedfence.v1.ListDeviceMandatesResponse.suspended_mandates:type_name -> fedfence.v1.DeviceMandate
+	2,  // 8: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
+	0,  // 9: fedfence.v1.DeviceService.ReportDeviceStatus:input_type -> fedfence.v1.ReportDeviceStatusRequest
+	4,  // 10: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
+	1,  // 11: fedfence.v1.DeviceService.ReportDeviceStatus:output_type -> fedfence.v1.ReportDeviceStatusResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_device_service_proto_init() }

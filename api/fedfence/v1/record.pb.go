@@ -195,7 +195,7 @@ func (x LogArchiveEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LogArchiveEvent_Kind.Descriptor instead.
 func (LogArchiveEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23, 0}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // SignedPayload is a payload of package protocol with its signature.
@@ -1540,6 +1540,51 @@ func (*ReconcileAccounts) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
+// CancelInvitations ends the enrollment codes that were issued for patient IDs. It ignores an ID that is enrolled.
+type CancelInvitations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PatientIds    [][]byte               `protobuf:"bytes,1,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelInvitations) Reset() {
+	*x = CancelInvitations{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelInvitations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelInvitations) ProtoMessage() {}
+
+func (x *CancelInvitations) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelInvitations.ProtoReflect.Descriptor instead.
+func (*CancelInvitations) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CancelInvitations) GetPatientIds() [][]byte {
+	if x != nil {
+		return x.PatientIds
+	}
+	return nil
+}
+
 // RevokeCredential makes the ledger refuse client certificates.
 type RevokeCredential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1554,7 +1599,7 @@ type RevokeCredential struct {
 
 func (x *RevokeCredential) Reset() {
 	*x = RevokeCredential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1611,7 @@ func (x *RevokeCredential) String() string {
 func (*RevokeCredential) ProtoMessage() {}
 
 func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1624,7 @@ func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
 func (*RevokeCredential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeCredential) GetSerialNumber() []byte {
@@ -1610,7 +1655,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1667,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1680,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Credential) GetSerialNumber() []byte {
@@ -1677,7 +1722,7 @@ type ArchiveKey struct {
 
 func (x *ArchiveKey) Reset() {
 	*x = ArchiveKey{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1734,7 @@ func (x *ArchiveKey) String() string {
 func (*ArchiveKey) ProtoMessage() {}
 
 func (x *ArchiveKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1747,7 @@ func (x *ArchiveKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveKey.ProtoReflect.Descriptor instead.
 func (*ArchiveKey) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveKey) GetKey() []byte {
@@ -1743,7 +1788,7 @@ type LostModel struct {
 
 func (x *LostModel) Reset() {
 	*x = LostModel{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1800,7 @@ func (x *LostModel) String() string {
 func (*LostModel) ProtoMessage() {}
 
 func (x *LostModel) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1813,7 @@ func (x *LostModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostModel.ProtoReflect.Descriptor instead.
 func (*LostModel) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LostModel) GetStudyId() uint32 {
@@ -1801,7 +1846,7 @@ type HistoryLoss struct {
 
 func (x *HistoryLoss) Reset() {
 	*x = HistoryLoss{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1858,7 @@ func (x *HistoryLoss) String() string {
 func (*HistoryLoss) ProtoMessage() {}
 
 func (x *HistoryLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1871,7 @@ func (x *HistoryLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryLoss.ProtoReflect.Descriptor instead.
 func (*HistoryLoss) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryLoss) GetSegmentHashes() [][]byte {
@@ -1871,7 +1916,7 @@ type LogArchiveEvent struct {
 
 func (x *LogArchiveEvent) Reset() {
 	*x = LogArchiveEvent{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1928,7 @@ func (x *LogArchiveEvent) String() string {
 func (*LogArchiveEvent) ProtoMessage() {}
 
 func (x *LogArchiveEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1941,7 @@ func (x *LogArchiveEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogArchiveEvent.ProtoReflect.Descriptor instead.
 func (*LogArchiveEvent) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogArchiveEvent) GetKind() LogArchiveEvent_Kind {
@@ -1937,7 +1982,7 @@ type LogArchiveState struct {
 
 func (x *LogArchiveState) Reset() {
 	*x = LogArchiveState{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +1994,7 @@ func (x *LogArchiveState) String() string {
 func (*LogArchiveState) ProtoMessage() {}
 
 func (x *LogArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[24]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2007,7 @@ func (x *LogArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogArchiveState.ProtoReflect.Descriptor instead.
 func (*LogArchiveState) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogArchiveState) GetAttached() bool {
@@ -2016,7 +2061,7 @@ type MarkBenchmarkCluster struct {
 
 func (x *MarkBenchmarkCluster) Reset() {
 	*x = MarkBenchmarkCluster{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[25]
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2073,7 @@ func (x *MarkBenchmarkCluster) String() string {
 func (*MarkBenchmarkCluster) ProtoMessage() {}
 
 func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[25]
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2086,7 @@ func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 // Validity bounds the ledger states in which a command can apply. Take it from ClusterInfo, and keep it in a retry.
@@ -2057,7 +2102,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	mi := &file_fedfence_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2114,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[26]
+	mi := &file_fedfence_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2127,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Validity) GetClusterVersion() uint32 {
@@ -2141,6 +2186,7 @@ type Command struct {
 	//	*Command_DeviceRemoval
 	//	*Command_ReconcileAccounts
 	//	*Command_StoreDeviceReports
+	//	*Command_CancelInvitations
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of the person who made the command. The command is rejected if it is
 	// revoked or, from cluster version 3, has expired. Otherwise the command registers it.
@@ -2158,7 +2204,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[27]
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2216,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[27]
+	mi := &file_fedfence_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2229,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -2477,6 +2523,15 @@ func (x *Command) GetStoreDeviceReports() *StoreDeviceReports {
 	return nil
 }
 
+func (x *Command) GetCancelInvitations() *CancelInvitations {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CancelInvitations); ok {
+			return x.CancelInvitations
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -2633,6 +2688,10 @@ type Command_StoreDeviceReports struct {
 	StoreDeviceReports *StoreDeviceReports `protobuf:"bytes,350,opt,name=store_device_reports,json=storeDeviceReports,proto3,oneof"`
 }
 
+type Command_CancelInvitations struct {
+	CancelInvitations *CancelInvitations `protobuf:"bytes,410,opt,name=cancel_invitations,json=cancelInvitations,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -2693,6 +2752,8 @@ func (*Command_ReconcileAccounts) isCommand_Kind() {}
 
 func (*Command_StoreDeviceReports) isCommand_Kind() {}
 
+func (*Command_CancelInvitations) isCommand_Kind() {}
+
 // CodeConditions orders the redemption of an enrollment code against the events that end the code.
 type CodeConditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2700,7 +2761,7 @@ type CodeConditions struct {
 	ExpiryMs int64 `protobuf:"varint,1,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// The number of rotations of the ledger's secret when the code was verified. A later one cancels the code.
 	SecretGeneration uint32 `protobuf:"varint,2,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
-	// The number of closures of the patient's account when the code was issued. A later one cancels the code.
+	// The number of closures of the patient's account, and of cancellations of its invitation, when the code was issued. A later one cancels the code.
 	ClosureCount  uint32 `protobuf:"varint,3,opt,name=closure_count,json=closureCount,proto3" json:"closure_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2708,7 +2769,7 @@ type CodeConditions struct {
 
 func (x *CodeConditions) Reset() {
 	*x = CodeConditions{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2781,7 @@ func (x *CodeConditions) String() string {
 func (*CodeConditions) ProtoMessage() {}
 
 func (x *CodeConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[28]
+	mi := &file_fedfence_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2794,7 @@ func (x *CodeConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeConditions.ProtoReflect.Descriptor instead.
 func (*CodeConditions) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CodeConditions) GetExpiryMs() int64 {
@@ -2790,7 +2851,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[29]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2863,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[29]
+	mi := &file_fedfence_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2876,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -2915,7 +2976,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[30]
+	mi := &file_fedfence_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2988,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[30]
+	mi := &file_fedfence_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3001,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -2998,7 +3059,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[31]
+	mi := &file_fedfence_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3071,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[31]
+	mi := &file_fedfence_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3084,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -3168,7 +3229,10 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"registrars\x12;\n" +
 	"\rseen_versions\x18| \x03(\v2\x16.fedfence.v1.LostModelR\fseenVersions\x125\n" +
 	"\x16replaced_cluster_count\x18\x84\x02 \x01(\rR\x14replacedClusterCount\"\x13\n" +
-	"\x11ReconcileAccounts\"O\n" +
+	"\x11ReconcileAccounts\"4\n" +
+	"\x11CancelInvitations\x12\x1f\n" +
+	"\vpatient_ids\x18\x01 \x03(\fR\n" +
+	"patientIds\"O\n" +
 	"\x10RevokeCredential\x12#\n" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\"f\n" +
@@ -3212,7 +3276,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x14MarkBenchmarkCluster\"P\n" +
 	"\bValidity\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1b\n" +
-	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"\xf9\x11\n" +
+	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"\xcb\x12\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -3254,7 +3318,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"deviceLink\x12C\n" +
 	"\x0edevice_removal\x18e \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rdeviceRemoval\x12O\n" +
 	"\x12reconcile_accounts\x18x \x01(\v2\x1e.fedfence.v1.ReconcileAccountsH\x00R\x11reconcileAccounts\x12T\n" +
-	"\x14store_device_reports\x18\xde\x02 \x01(\v2\x1f.fedfence.v1.StoreDeviceReportsH\x00R\x12storeDeviceReports\x127\n" +
+	"\x14store_device_reports\x18\xde\x02 \x01(\v2\x1f.fedfence.v1.StoreDeviceReportsH\x00R\x12storeDeviceReports\x12P\n" +
+	"\x12cancel_invitations\x18\x9a\x03 \x01(\v2\x1e.fedfence.v1.CancelInvitationsH\x00R\x11cancelInvitations\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credential\x12A\n" +
@@ -3332,7 +3397,7 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
 	(LogArchiveEvent_Kind)(0),    // 1: fedfence.v1.LogArchiveEvent.Kind
@@ -3354,56 +3419,57 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(*AbortRound)(nil),           // 17: fedfence.v1.AbortRound
 	(*Restore)(nil),              // 18: fedfence.v1.Restore
 	(*ReconcileAccounts)(nil),    // 19: fedfence.v1.ReconcileAccounts
-	(*RevokeCredential)(nil),     // 20: fedfence.v1.RevokeCredential
-	(*Credential)(nil),           // 21: fedfence.v1.Credential
-	(*ArchiveKey)(nil),           // 22: fedfence.v1.ArchiveKey
-	(*LostModel)(nil),            // 23: fedfence.v1.LostModel
-	(*HistoryLoss)(nil),          // 24: fedfence.v1.HistoryLoss
-	(*LogArchiveEvent)(nil),      // 25: fedfence.v1.LogArchiveEvent
-	(*LogArchiveState)(nil),      // 26: fedfence.v1.LogArchiveState
-	(*MarkBenchmarkCluster)(nil), // 27: fedfence.v1.MarkBenchmarkCluster
-	(*Validity)(nil),             // 28: fedfence.v1.Validity
-	(*Command)(nil),              // 29: fedfence.v1.Command
-	(*CodeConditions)(nil),       // 30: fedfence.v1.CodeConditions
-	(*Record)(nil),               // 31: fedfence.v1.Record
-	(*Rejection)(nil),            // 32: fedfence.v1.Rejection
-	(*Result)(nil),               // 33: fedfence.v1.Result
-	(*Terms)(nil),                // 34: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 35: fedfence.v1.RoundConfig
-	(*Query)(nil),                // 36: fedfence.v1.Query
-	(StudyState)(0),              // 37: fedfence.v1.StudyState
-	(*RoundPlan)(nil),            // 38: fedfence.v1.RoundPlan
-	(*RoundCounts)(nil),          // 39: fedfence.v1.RoundCounts
-	(*ClippedShare)(nil),         // 40: fedfence.v1.ClippedShare
-	(*CountEstimate)(nil),        // 41: fedfence.v1.CountEstimate
-	(*RoundArrivals)(nil),        // 42: fedfence.v1.RoundArrivals
-	(*TurnUpdate)(nil),           // 43: fedfence.v1.TurnUpdate
-	(*Review)(nil),               // 44: fedfence.v1.Review
-	(*RotateSecret)(nil),         // 45: fedfence.v1.RotateSecret
-	(*StoreDeviceReports)(nil),   // 46: fedfence.v1.StoreDeviceReports
+	(*CancelInvitations)(nil),    // 20: fedfence.v1.CancelInvitations
+	(*RevokeCredential)(nil),     // 21: fedfence.v1.RevokeCredential
+	(*Credential)(nil),           // 22: fedfence.v1.Credential
+	(*ArchiveKey)(nil),           // 23: fedfence.v1.ArchiveKey
+	(*LostModel)(nil),            // 24: fedfence.v1.LostModel
+	(*HistoryLoss)(nil),          // 25: fedfence.v1.HistoryLoss
+	(*LogArchiveEvent)(nil),      // 26: fedfence.v1.LogArchiveEvent
+	(*LogArchiveState)(nil),      // 27: fedfence.v1.LogArchiveState
+	(*MarkBenchmarkCluster)(nil), // 28: fedfence.v1.MarkBenchmarkCluster
+	(*Validity)(nil),             // 29: fedfence.v1.Validity
+	(*Command)(nil),              // 30: fedfence.v1.Command
+	(*CodeConditions)(nil),       // 31: fedfence.v1.CodeConditions
+	(*Record)(nil),               // 32: fedfence.v1.Record
+	(*Rejection)(nil),            // 33: fedfence.v1.Rejection
+	(*Result)(nil),               // 34: fedfence.v1.Result
+	(*Terms)(nil),                // 35: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 36: fedfence.v1.RoundConfig
+	(*Query)(nil),                // 37: fedfence.v1.Query
+	(StudyState)(0),              // 38: fedfence.v1.StudyState
+	(*RoundPlan)(nil),            // 39: fedfence.v1.RoundPlan
+	(*RoundCounts)(nil),          // 40: fedfence.v1.RoundCounts
+	(*ClippedShare)(nil),         // 41: fedfence.v1.ClippedShare
+	(*CountEstimate)(nil),        // 42: fedfence.v1.CountEstimate
+	(*RoundArrivals)(nil),        // 43: fedfence.v1.RoundArrivals
+	(*TurnUpdate)(nil),           // 44: fedfence.v1.TurnUpdate
+	(*Review)(nil),               // 45: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 46: fedfence.v1.RotateSecret
+	(*StoreDeviceReports)(nil),   // 47: fedfence.v1.StoreDeviceReports
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	34, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	35, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	35, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	36, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	7,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	36, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
-	34, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	35, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
-	37, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
-	38, // 7: fedfence.v1.OpenRound.plan:type_name -> fedfence.v1.RoundPlan
+	37, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
+	35, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	36, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	38, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	39, // 7: fedfence.v1.OpenRound.plan:type_name -> fedfence.v1.RoundPlan
 	7,  // 8: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	39, // 9: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	40, // 10: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
-	41, // 11: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
-	42, // 12: fedfence.v1.Publish.arrivals:type_name -> fedfence.v1.RoundArrivals
-	43, // 13: fedfence.v1.Publish.turn_update:type_name -> fedfence.v1.TurnUpdate
-	36, // 14: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
-	39, // 15: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	42, // 16: fedfence.v1.AbortRound.arrivals:type_name -> fedfence.v1.RoundArrivals
-	43, // 17: fedfence.v1.AbortRound.turn_update:type_name -> fedfence.v1.TurnUpdate
-	23, // 18: fedfence.v1.Restore.seen_versions:type_name -> fedfence.v1.LostModel
-	23, // 19: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
-	23, // 20: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
+	40, // 9: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	41, // 10: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
+	42, // 11: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	43, // 12: fedfence.v1.Publish.arrivals:type_name -> fedfence.v1.RoundArrivals
+	44, // 13: fedfence.v1.Publish.turn_update:type_name -> fedfence.v1.TurnUpdate
+	37, // 14: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
+	40, // 15: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	43, // 16: fedfence.v1.AbortRound.arrivals:type_name -> fedfence.v1.RoundArrivals
+	44, // 17: fedfence.v1.AbortRound.turn_update:type_name -> fedfence.v1.TurnUpdate
+	24, // 18: fedfence.v1.Restore.seen_versions:type_name -> fedfence.v1.LostModel
+	24, // 19: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
+	24, // 20: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
 	1,  // 21: fedfence.v1.LogArchiveEvent.kind:type_name -> fedfence.v1.LogArchiveEvent.Kind
 	4,  // 22: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
 	2,  // 23: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
@@ -3418,36 +3484,37 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	15, // 32: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
 	17, // 33: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
 	18, // 34: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
-	20, // 35: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	44, // 36: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
-	21, // 37: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
-	27, // 38: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	21, // 35: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	45, // 36: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	22, // 37: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	28, // 38: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
 	16, // 39: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
 	10, // 40: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
 	11, // 41: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
 	2,  // 42: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	45, // 43: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
-	22, // 44: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
-	24, // 45: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
-	25, // 46: fedfence.v1.Command.log_archive_event:type_name -> fedfence.v1.LogArchiveEvent
+	46, // 43: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	23, // 44: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
+	25, // 45: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
+	26, // 46: fedfence.v1.Command.log_archive_event:type_name -> fedfence.v1.LogArchiveEvent
 	2,  // 47: fedfence.v1.Command.device_link:type_name -> fedfence.v1.SignedPayload
 	2,  // 48: fedfence.v1.Command.device_removal:type_name -> fedfence.v1.SignedPayload
 	19, // 49: fedfence.v1.Command.reconcile_accounts:type_name -> fedfence.v1.ReconcileAccounts
-	46, // 50: fedfence.v1.Command.store_device_reports:type_name -> fedfence.v1.StoreDeviceReports
-	21, // 51: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	28, // 52: fedfence.v1.Command.validity:type_name -> fedfence.v1.Validity
-	30, // 53: fedfence.v1.Command.code_conditions:type_name -> fedfence.v1.CodeConditions
-	29, // 54: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	3,  // 55: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	3,  // 56: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 57: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	31, // 58: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	32, // 59: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	47, // 50: fedfence.v1.Command.store_device_reports:type_name -> fedfence.v1.StoreDeviceReports
+	20, // 51: fedfence.v1.Command.cancel_invitations:type_name -> fedfence.v1.CancelInvitations
+	22, // 52: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	29, // 53: fedfence.v1.Command.validity:type_name -> fedfence.v1.Validity
+	31, // 54: fedfence.v1.Command.code_conditions:type_name -> fedfence.v1.CodeConditions
+	30, // 55: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	3,  // 56: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	3,  // 57: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 58: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	32, // 59: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	33, // 60: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -3458,7 +3525,7 @@ func file_fedfence_v1_record_proto_init() {
 	file_fedfence_v1_device_status_proto_init()
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[27].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[28].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -3489,6 +3556,7 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_DeviceRemoval)(nil),
 		(*Command_ReconcileAccounts)(nil),
 		(*Command_StoreDeviceReports)(nil),
+		(*Command_CancelInvitations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3496,7 +3564,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -431,6 +431,103 @@ func (x *ReconcileAccountsResponse) GetRemainingRegistrars() []string {
 	return nil
 }
 
+type CancelInvitationsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The ID of an enrolled patient is ignored.
+	PatientIds    [][]byte  `protobuf:"bytes,2,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelInvitationsRequest) Reset() {
+	*x = CancelInvitationsRequest{}
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelInvitationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelInvitationsRequest) ProtoMessage() {}
+
+func (x *CancelInvitationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelInvitationsRequest.ProtoReflect.Descriptor instead.
+func (*CancelInvitationsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_registrar_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CancelInvitationsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *CancelInvitationsRequest) GetPatientIds() [][]byte {
+	if x != nil {
+		return x.PatientIds
+	}
+	return nil
+}
+
+func (x *CancelInvitationsRequest) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
+type CancelInvitationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelInvitationsResponse) Reset() {
+	*x = CancelInvitationsResponse{}
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelInvitationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelInvitationsResponse) ProtoMessage() {}
+
+func (x *CancelInvitationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_registrar_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelInvitationsResponse.ProtoReflect.Descriptor instead.
+func (*CancelInvitationsResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_registrar_service_proto_rawDescGZIP(), []int{9}
+}
+
 var File_fedfence_v1_registrar_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
@@ -464,12 +561,20 @@ const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\"N\n" +
 	"\x19ReconcileAccountsResponse\x121\n" +
-	"\x14remaining_registrars\x18\x01 \x03(\tR\x13remainingRegistrars2\x8a\x03\n" +
+	"\x14remaining_registrars\x18\x01 \x03(\tR\x13remainingRegistrars\"\x8d\x01\n" +
+	"\x18CancelInvitationsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1f\n" +
+	"\vpatient_ids\x18\x02 \x03(\fR\n" +
+	"patientIds\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"\x1b\n" +
+	"\x19CancelInvitationsResponse2\xee\x03\n" +
 	"\x10RegistrarService\x12Y\n" +
 	"\x0eEnrollPatients\x12\".fedfence.v1.EnrollPatientsRequest\x1a#.fedfence.v1.EnrollPatientsResponse\x12V\n" +
 	"\rRevokePatient\x12!.fedfence.v1.RevokePatientRequest\x1a\".fedfence.v1.RevokePatientResponse\x12_\n" +
 	"\x10RotatePatientKey\x12$.fedfence.v1.RotatePatientKeyRequest\x1a%.fedfence.v1.RotatePatientKeyResponse\x12b\n" +
-	"\x11ReconcileAccounts\x12%.fedfence.v1.ReconcileAccountsRequest\x1a&.fedfence.v1.ReconcileAccountsResponseB\xba\x01\n" +
+	"\x11ReconcileAccounts\x12%.fedfence.v1.ReconcileAccountsRequest\x1a&.fedfence.v1.ReconcileAccountsResponse\x12b\n" +
+	"\x11CancelInvitations\x12%.fedfence.v1.CancelInvitationsRequest\x1a&.fedfence.v1.CancelInvitationsResponseB\xba\x01\n" +
 	"\x0fcom.fedfence.v1B\x15RegistrarServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -484,7 +589,7 @@ func file_fedfence_v1_registrar_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_registrar_service_proto_rawDescData
 }
 
-var file_fedfence_v1_registrar_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedfence_v1_registrar_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fedfence_v1_registrar_service_proto_goTypes = []any{
 	(*EnrollPatientsRequest)(nil),     // 0: fedfence.v1.EnrollPatientsRequest
 	(*EnrollPatientsResponse)(nil),    // 1: fedfence.v1.EnrollPatientsResponse
@@ -494,31 +599,36 @@ var file_fedfence_v1_registrar_service_proto_goTypes = []any{
 	(*RotatePatientKeyResponse)(nil),  // 5: fedfence.v1.RotatePatientKeyResponse
 	(*ReconcileAccountsRequest)(nil),  // 6: fedfence.v1.ReconcileAccountsRequest
 	(*ReconcileAccountsResponse)(nil), // 7: fedfence.v1.ReconcileAccountsResponse
-	(*Enroll)(nil),                    // 8: fedfence.v1.Enroll
-	(*WriteOutcome)(nil),              // 9: fedfence.v1.WriteOutcome
-	(*Validity)(nil),                  // 10: fedfence.v1.Validity
-	(*Receipt)(nil),                   // 11: fedfence.v1.Receipt
+	(*CancelInvitationsRequest)(nil),  // 8: fedfence.v1.CancelInvitationsRequest
+	(*CancelInvitationsResponse)(nil), // 9: fedfence.v1.CancelInvitationsResponse
+	(*Enroll)(nil),                    // 10: fedfence.v1.Enroll
+	(*WriteOutcome)(nil),              // 11: fedfence.v1.WriteOutcome
+	(*Validity)(nil),                  // 12: fedfence.v1.Validity
+	(*Receipt)(nil),                   // 13: fedfence.v1.Receipt
 }
 var file_fedfence_v1_registrar_service_proto_depIdxs = []int32{
-	8,  // 0: fedfence.v1.EnrollPatientsRequest.enrollments:type_name -> fedfence.v1.Enroll
-	9,  // 1: fedfence.v1.EnrollPatientsResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	10, // 2: fedfence.v1.RevokePatientRequest.validity:type_name -> fedfence.v1.Validity
-	11, // 3: fedfence.v1.RevokePatientResponse.receipt:type_name -> fedfence.v1.Receipt
-	10, // 4: fedfence.v1.RotatePatientKeyRequest.validity:type_name -> fedfence.v1.Validity
-	11, // 5: fedfence.v1.RotatePatientKeyResponse.receipt:type_name -> fedfence.v1.Receipt
-	0,  // 6: fedfence.v1.RegistrarService.EnrollPatients:input_type -> fedfence.v1.EnrollPatientsRequest
-	2,  // 7: fedfence.v1.RegistrarService.RevokePatient:input_type -> fedfence.v1.RevokePatientRequest
-	4,  // 8: fedfence.v1.RegistrarService.RotatePatientKey:input_type -> fedfence.v1.RotatePatientKeyRequest
-	6,  // 9: fedfence.v1.RegistrarService.ReconcileAccounts:input_type -> fedfence.v1.ReconcileAccountsRequest
-	1,  // 10: fedfence.v1.RegistrarService.EnrollPatients:output_type -> fedfence.v1.EnrollPatientsResponse
-	3,  // 11: fedfence.v1.RegistrarService.RevokePatient:output_type -> fedfence.v1.RevokePatientResponse
-	5,  // 12: fedfence.v1.RegistrarService.RotatePatientKey:output_type -> fedfence.v1.RotatePatientKeyResponse
-	7,  // 13: fedfence.v1.RegistrarService.ReconcileAccounts:output_type -> fedfence.v1.ReconcileAccountsResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 0: fedfence.v1.EnrollPatientsRequest.enrollments:type_name -> fedfence.v1.Enroll
+	11, // 1: fedfence.v1.EnrollPatientsResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
+	12, // 2: fedfence.v1.RevokePatientRequest.validity:type_name -> fedfence.v1.Validity
+	13, // 3: fedfence.v1.RevokePatientResponse.receipt:type_name -> fedfence.v1.Receipt
+	12, // 4: fedfence.v1.RotatePatientKeyRequest.validity:type_name -> fedfence.v1.Validity
+	13, // 5: fedfence.v1.RotatePatientKeyResponse.receipt:type_name -> fedfence.v1.Receipt
+	12, // 6: fedfence.v1.CancelInvitationsRequest.validity:type_name -> fedfence.v1.Validity
+	0,  // 7: fedfence.v1.RegistrarService.EnrollPatients:input_type -> fedfence.v1.EnrollPatientsRequest
+	2,  // 8: fedfence.v1.RegistrarService.RevokePatient:input_type -> fedfence.v1.RevokePatientRequest
+	4,  // 9: fedfence.v1.RegistrarService.RotatePatientKey:input_type -> fedfence.v1.RotatePatientKeyRequest
+	6,  // 10: fedfence.v1.RegistrarService.ReconcileAccounts:input_type -> fedfence.v1.ReconcileAccountsRequest
+	8,  // 11: fedfence.v1.RegistrarService.CancelInvitations:input_type -> fedfence.v1.CancelInvitationsRequest
+	1,  // 12: fedfence.v1.RegistrarService.EnrollPatients:output_type -> fedfence.v1.EnrollPatientsResponse
+	3,  // 13: fedfence.v1.RegistrarService.RevokePatient:output_type -> fedfence.v1.RevokePatientResponse
+	5,  // 14: fedfence.v1.RegistrarService.RotatePatientKey:output_type -> fedfence.v1.RotatePatientKeyResponse
+	7,  // 15: fedfence.v1.RegistrarService.ReconcileAccounts:output_type -> fedfence.v1.ReconcileAccountsResponse
+	9,  // 16: fedfence.v1.RegistrarService.CancelInvitations:output_type -> fedfence.v1.CancelInvitationsResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_registrar_service_proto_init() }
@@ -534,7 +644,7 @@ func file_fedfence_v1_registrar_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_registrar_service_proto_rawDesc), len(file_fedfence_v1_registrar_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

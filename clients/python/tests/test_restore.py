@@ -54,6 +54,9 @@ def test_open_patients_follow_a_restore(cluster, tmp_path, is_complete):
         restarted = Patient(restored.build_client(), patient.path)
         assert (restarted.list_mandates(), restarted.has_pending_revocations()) == (expected, False)
 
+        # A device also revokes a suspended mandate, so that the portal does not offer to renew it.
+        assert [len(linked.revoke_mandates(kept)) for _ in range(2)] == [1, 0]
+
         if not is_complete:
             restored.run_command("patient", "reapply", "--no-changes")
             restored.run_command("study", "reinstate", revoked.name)

@@ -24,9 +24,9 @@ func newPatientInviteAllCommand() *cobra.Command {
 mail merge. No cell of the file is sent to the ledger, so keep the output: only it
 says whose each patient ID is. Whoever uses a code first becomes that patient.
 
-Running the command again adds only the rows that the output lacks. To replace codes
-that have expired, pass the earlier output as CSV_FILE: patients keep their IDs, and
-those who have enrolled get no code.`,
+Running the command again adds only the rows that the output lacks. To renew codes, pass
+the earlier output as CSV_FILE: patients keep their IDs, their earlier codes are
+cancelled, and those who have enrolled get no code.`,
 		Example: "  fedfence patient invite-all patients.csv --id-column mrn --portal-url https://consent.example.org",
 		Args:    command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -66,12 +66,17 @@ func inviteList(cmd *cobra.Command, list *invitation.List, outputPath string) (s
 		}
 		var progress command.StageProgress
 		defer progress.FinishStage()
-		return list.CompleteOutput(outputPath, newIssuer(ctx, exchange, lifetime, portalURL), progress.StartStage("patients", list.CountRows()))
+		return list.CompleteOutput(outputPath, newIssuer(ctx, exchange, lifetime, portalURL, list.IsRenewal), progress.StartStage("patients", list.CountRows()))
 	})
 }
 
-func newIssuer(ctx context.Context, exchange *client.Client, lifetime time.Duration, portalURL string) invitation.Issuer {
+func newIssuer(ctx context.Context, exchange *client.Client, lifetime time.Duration, portalURL string, isRenewal bool) invitation.Issuer {
 	return func(patients []protocol.PatientID) ([]invitation.Invitation, error) {
+		if isRenewal {
+			if err := exchange.CancelInvitations(ctx, patients); err != nil {
+				return nil, err
+			}
+		}
 		issued, err := exchange.IssueEnrollmentCodes(ctx, patients, lifetime)
 		expires := command.FormatTime(issued.GetExpiryMs())
 		return command.ConvertValues(issued.GetCodes(), func(code string) invitation.Invitation {

@@ -33,6 +33,8 @@ type Participation struct {
 	Position uint64
 	IsActive bool
 	Spent    uint64
+	// PrecedesRestore is set if an incomplete restore follows the event at Position, and no later event affects the study.
+	PrecedesRestore bool
 	// IsRetired is set if the patient's last mandate is active, but retired.
 	IsRetired bool
 	// DeferralPosition is that of the approval that deferred the last mandate's retirement, or 0.

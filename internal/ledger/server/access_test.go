@@ -38,7 +38,7 @@ var expectedRoles = map[protoreflect.Name]string{
 	"GetReceipt": "public", "GetCheckpoint": "public", "GetVersionReceipt": "researcher reviewer auditor operator",
 	"ListMissingHistory": "ledger", "ListLostHistory": "operator", "RepairHistory": "ledger operator", "CheckHistory": "ledger operator", "AcceptHistoryLoss": "operator",
 	"GetModel":             "researcher reviewer auditor operator aggregator",
-	"IssueEnrollmentCodes": "registrar", "RotateSecret": "operator", "GetNodeTrust": "operator", "ReportBackup": "auditor",
+	"IssueEnrollmentCodes": "registrar", "CancelInvitations": "registrar", "RotateSecret": "operator", "GetNodeTrust": "operator", "ReportBackup": "auditor",
 	"WatchRecords": "witness", "ReportWitness": "witness", "GetWitnessStatus": "operator",
 	"GetArchiveKey": "auditor", "ReportReplay": "operator",
 	"ListAccesses": "auditor operator", "ListMemberNames": "auditor operator", "RollBackStudy": "researcher", "ExcludeMandates": "reviewer",

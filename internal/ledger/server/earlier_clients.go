@@ -43,6 +43,7 @@ func (s *server) hasValidEarlierSignature(request *patientRequest) bool {
 // removeValidities replaces the payloads of response with those of their earlier_format_signature. Without that signature
 // a device cannot act on the mandate, but it can revoke it, whereas it would skip a grant that it cannot parse.
 func removeValidities(response *fedfencev1.ListDeviceMandatesResponse) (err error) {
+	response.SuspendedMandates = nil // Such a device does not know the field.
 	for _, mandate := range response.GetMandates() {
 		if mandate.Grant, err = removeValidity(mandate.GetGrant()); err != nil {
 			return err

@@ -34,7 +34,7 @@ func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGenerat
 		return rpcerror.RejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, is from another cluster, or was cancelled by a new ledger secret: check it, or ask the registrar for a new one")
 	}
 	if generation > currentGeneration && closureCount < code.closureCount {
-		return rpcerror.WrapRejection(statemachine.RejectCodeOfClosedAccount())
+		return rpcerror.WrapRejection(statemachine.RejectCancelledCode(currentGeneration))
 	} else if generation > currentGeneration {
 		return rpcerror.RejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
 	}

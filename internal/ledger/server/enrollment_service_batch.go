@@ -38,6 +38,7 @@ func (s enrollmentService) IssueEnrollmentCodes(
 			return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_ids[%d]: %v", i, err)
 		}
 		if s.ledger.GetKeyGeneration(code.patient) == 0 {
+			code.closureCount = s.ledger.CountClosures(code.patient)
 			code.mac = code.computeMAC(key, 1)
 			response.Codes[i] = code.formatText()
 		}

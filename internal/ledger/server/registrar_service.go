@@ -68,3 +68,17 @@ func (s registrarService) ReconcileAccounts(ctx context.Context, request *fedfen
 	}
 	return &fedfencev1.ReconcileAccountsResponse{RemainingRegistrars: s.ledger.GetState().UnreconciledRegistrars}, nil
 }
+
+func (s registrarService) CancelInvitations(ctx context.Context, request *fedfencev1.CancelInvitationsRequest) (*fedfencev1.CancelInvitationsResponse, error) {
+	if err := checkBatchCount("patient_ids", len(request.GetPatientIds())); err != nil {
+		return nil, err
+	}
+	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
+		Kind: &fedfencev1.Command_CancelInvitations{CancelInvitations: &fedfencev1.CancelInvitations{PatientIds: request.GetPatientIds()}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return new(fedfencev1.CancelInvitationsResponse), nil
+}

@@ -61,10 +61,10 @@ func (r rules) countClosures(patient protocol.PatientID) uint32 {
 	if r.ClusterVersion < ArchiveClusterVersion {
 		return 0
 	}
-	return r.store.closures[patient].count
+	return r.store.closures[patient].count + r.store.cancellationCounts[patient]
 }
 
-// CountClosures returns how often the patient's account was closed. It is 0 below ArchiveClusterVersion,
+// CountClosures returns how often the patient's account was closed, or its invitation cancelled. It is 0 below ArchiveClusterVersion,
 // where a replica of an earlier release could not verify an enrollment code that depends on it.
 func (l *Ledger) CountClosures(patient protocol.PatientID) uint32 {
 	r := l.lockRules()

@@ -45,6 +45,7 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.SignedPayload.earlier_format_signature": ArchiveClusterVersion,
 
 	"fedfence.v1.Command.store_device_reports": ArchiveClusterVersion,
+	"fedfence.v1.Command.cancel_invitations":   ArchiveClusterVersion,
 	"fedfence.v1.Command.code_conditions":      ArchiveClusterVersion,
 
 	"fedfence.v1.Command.device_link":    ArchiveClusterVersion,

@@ -14,7 +14,7 @@ func (r rules) checkCodeConditions(c *command) *fedfencev1.Rejection {
 	case conditions.SecretGeneration != r.GetLedgerSecretGeneration():
 		return newRejection(reasonCodeCancelled, "code was cancelled by a new ledger secret: ask the registrar for a new one")
 	case conditions.ClosureCount != r.countClosures(c.patient):
-		return RejectCodeOfClosedAccount()
+		return RejectCancelledCode(r.store.patients.getPatient(c.patient).getKeyGeneration())
 	}
 	return CheckCodeExpiry(c.CodeConditions.ExpiryMs, r.TimeMs)
 }
@@ -29,7 +29,11 @@ func CheckCodeExpiry(expiryMs, timeMs int64) *fedfencev1.Rejection {
 	return rejection
 }
 
-// RejectCodeOfClosedAccount returns the rejection of an enrollment code that precedes a closure of its account.
-func RejectCodeOfClosedAccount() *fedfencev1.Rejection {
+// RejectCancelledCode returns the rejection of an enrollment code that precedes an event that CountClosures counts.
+// keyGeneration is the patient's current one.
+func RejectCancelledCode(keyGeneration uint32) *fedfencev1.Rejection {
+	if keyGeneration == 0 {
+		return newRejection(reasonCodeCancelled, "code was cancelled by a renewal of the invitation: use the latest code")
+	}
 	return newRejection(reasonCodeCancelled, "code was cancelled by the closure of its account")
 }

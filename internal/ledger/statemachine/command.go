@@ -128,6 +128,8 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 	switch {
 	case c.GetPublish() != nil || c.GetAbortRound().GetTurnUpdate() != nil || c.GetRestore() != nil:
 		sizeLimit = maxPublishBytes
+	case c.GetCancelInvitations() != nil:
+		sizeLimit = maxCancellationBytes
 	case c.GetRotateSecret() != nil:
 		sizeLimit = maxRotationBytes
 	case len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 || c.GetRequestQuery() != nil:
@@ -236,6 +238,8 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 	case *fedfencev1.Command_RotateKey:
 		c.endsMandates = true
 		return errors.Join(c.parsePatient(kind.RotateKey.GetPatientId()), protocol.PublicKey(kind.RotateKey.GetPublicKey()).Validate())
+	case *fedfencev1.Command_CancelInvitations:
+		return validateCancellation(kind.CancelInvitations)
 	case *fedfencev1.Command_CreateStudy:
 		return c.parseCreateStudy(kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:

@@ -77,6 +77,8 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		t.executeRestore(kind.Restore)
 	case *fedfencev1.Command_ReconcileAccounts:
 		t.reconcileAccounts(c.Actor)
+	case *fedfencev1.Command_CancelInvitations:
+		t.cancelInvitations(kind.CancelInvitations)
 	case *fedfencev1.Command_RegistrarRevoke:
 		if kind.RegistrarRevoke.ClosesAccount {
 			t.closeAccount(c.patient)

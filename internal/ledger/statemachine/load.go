@@ -79,6 +79,7 @@ func (s *store) loadTables() error {
 	group.Go(s.loadRestorePosition)
 	group.Go(s.loadRejectedGrants)
 	group.Go(s.loadClosures)
+	group.Go(s.loadCancellationCounts)
 	group.Go(s.loadRemovedDevices)
 	group.Go(s.loadExpiringRejections)
 	if err := group.Wait(); err != nil {

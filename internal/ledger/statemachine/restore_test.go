@@ -123,3 +123,21 @@ func TestIncompleteLogChargesAndSkipsEveryRoundThatCouldHaveRun(t *testing.T) {
 func TestRestoreRefusesToSkipTooManyVersions(t *testing.T) {
 	require.ErrorIs(t, newScript(t).ledger.AppendRestore(restoredCluster, &fedfencev1.Restore{GapDurationMs: 1 << 50}), ErrGapTooLong)
 }
+
+func TestDeviceRevokesASuspendedMandateOnce(t *testing.T) {
+	s := newScript(t)
+	s.grantMandate()
+	position := uint64(len(s.log))
+	s.restoreLedger(new(fedfencev1.Restore))
+	revokeGrant := func(position uint64) *fedfencev1.Result {
+		revocation := s.newWrite(t, 0, privateStudy, nil, 0).command
+		changePayload(t, func(r *protocol.Revocation) {
+			r.Cluster, r.GrantPosition, r.Nonce = restoredCluster, position, protocol.NewID()
+		})(revocation)
+		revocation.GetRevocation().SignerKey = s.key
+		return s.applyAfterRestore("", revocation)
+	}
+	require.Equal(t, reasonNotFound, revokeGrant(position-1).GetRejection().GetReason())
+	require.Nil(t, revokeGrant(position).GetRejection())
+	require.Equal(t, reasonNotFound, revokeGrant(position).GetRejection().GetReason())
+}

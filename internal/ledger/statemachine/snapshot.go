@@ -58,7 +58,7 @@ func (r rules) summarizePatient(patient protocol.PatientID) reader.PatientSummar
 			summary.Participations = append(summary.Participations, reader.Participation{
 				Study: r.getStudy(link.study), Index: link.index, Position: link.position, IsActive: link.isActive, Spent: mandates.getReportedSpent(link.index, r.getStudy(link.study).Terms),
 				IsRetired: link.isActive && !mandates.active.ContainsMandate(link.index), Exclusion: mandates.getExclusion(link.index),
-				DeferralPosition: mandates.deferred[link.index],
+				DeferralPosition: mandates.deferred[link.index], PrecedesRestore: r.precedesRestore(entry, link),
 			})
 		}
 	}

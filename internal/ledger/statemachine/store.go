@@ -78,7 +78,9 @@ type store struct {
 	unauthenticatedHashes    sync.Map
 	hasUnauthenticatedHashes atomic.Bool
 	// closures has each closed account.
-	closures           map[protocol.PatientID]accountClosure
+	closures map[protocol.PatientID]accountClosure
+	// cancellationCounts has the patients whose invitation was cancelled before they enrolled.
+	cancellationCounts map[protocol.PatientID]uint32
 	removedDevices     map[patientDevice]bool
 	expiringRejections expiringRejections
 

@@ -54,4 +54,15 @@ func TestInvitedPatientsEnrollAndTheOthersGetNewCodes(t *testing.T) {
 	require.Equal(t, []string{rows[patientCount][idIndex], "", "", "", "enrolled"}, renewed[patientCount][idIndex:])
 	require.Equal(t, rows[1][idIndex], renewed[1][idIndex])
 	redeemCode(renewed[1])
+
+	// A renewal cancels the earlier codes, also those of an output that is not its input.
+	latest := readCSV(t, e.saveOutput("patient", "invite-all", outputPath, "--id-column", "Mã BN"))
+	key, err := protocol.GenerateKey(protocol.Ed25519)
+	require.NoError(t, err)
+	for _, index := range []int{2, patientCount - 1} {
+		_, err = e.Public.RedeemEnrollmentCode(e.Context, renewed[index][codeIndex], key.PublicKey())
+		require.ErrorContains(t, err, "cancelled by a renewal")
+		redeemCode(latest[index])
+	}
+	clustertest.RequireOutput(t, e.Directory, "verify", e.saveOutput("ledger", "export"))
 }

@@ -45,6 +45,9 @@ const (
 	// RegistrarServiceReconcileAccountsProcedure is the fully-qualified name of the RegistrarService's
 	// ReconcileAccounts RPC.
 	RegistrarServiceReconcileAccountsProcedure = "/fedfence.v1.RegistrarService/ReconcileAccounts"
+	// RegistrarServiceCancelInvitationsProcedure is the fully-qualified name of the RegistrarService's
+	// CancelInvitations RPC.
+	RegistrarServiceCancelInvitationsProcedure = "/fedfence.v1.RegistrarService/CancelInvitations"
 )
 
 // RegistrarServiceClient is a client for the fedfence.v1.RegistrarService service.
@@ -57,6 +60,8 @@ type RegistrarServiceClient interface {
 	RotatePatientKey(context.Context, *v1.RotatePatientKeyRequest) (*v1.RotatePatientKeyResponse, error)
 	// ReconcileAccounts states that the caller has repeated its key replacements and closures after a restore.
 	ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error)
+	// CancelInvitations ends the unused first enrollment codes of up to 1,000 patient IDs. It needs cluster version 4.
+	CancelInvitations(context.Context, *v1.CancelInvitationsRequest) (*v1.CancelInvitationsResponse, error)
 }
 
 // NewRegistrarServiceClient constructs a client for the fedfence.v1.RegistrarService service. By
@@ -94,6 +99,12 @@ func NewRegistrarServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(registrarServiceMethods.ByName("ReconcileAccounts")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelInvitations: connect.NewClient[v1.CancelInvitationsRequest, v1.CancelInvitationsResponse](
+			httpClient,
+			baseURL+RegistrarServiceCancelInvitationsProcedure,
+			connect.WithSchema(registrarServiceMethods.ByName("CancelInvitations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -103,6 +114,7 @@ type registrarServiceClient struct {
 	revokePatient     *connect.Client[v1.RevokePatientRequest, v1.RevokePatientResponse]
 	rotatePatientKey  *connect.Client[v1.RotatePatientKeyRequest, v1.RotatePatientKeyResponse]
 	reconcileAccounts *connect.Client[v1.ReconcileAccountsRequest, v1.ReconcileAccountsResponse]
+	cancelInvitations *connect.Client[v1.CancelInvitationsRequest, v1.CancelInvitationsResponse]
 }
 
 // EnrollPatients calls fedfence.v1.RegistrarService.EnrollPatients.
@@ -141,6 +153,15 @@ func (c *registrarServiceClient) ReconcileAccounts(ctx context.Context, req *v1.
 	return nil, err
 }
 
+// CancelInvitations calls fedfence.v1.RegistrarService.CancelInvitations.
+func (c *registrarServiceClient) CancelInvitations(ctx context.Context, req *v1.CancelInvitationsRequest) (*v1.CancelInvitationsResponse, error) {
+	response, err := c.cancelInvitations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RegistrarServiceHandler is an implementation of the fedfence.v1.RegistrarService service.
 type RegistrarServiceHandler interface {
 	// EnrollPatients enrolls up to 1,000 patients, each with its own outcome.
@@ -151,6 +172,8 @@ type RegistrarServiceHandler interface {
 	RotatePatientKey(context.Context, *v1.RotatePatientKeyRequest) (*v1.RotatePatientKeyResponse, error)
 	// ReconcileAccounts states that the caller has repeated its key replacements and closures after a restore.
 	ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error)
+	// CancelInvitations ends the unused first enrollment codes of up to 1,000 patient IDs. It needs cluster version 4.
+	CancelInvitations(context.Context, *v1.CancelInvitationsRequest) (*v1.CancelInvitationsResponse, error)
 }
 
 // NewRegistrarServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -184,6 +207,12 @@ func NewRegistrarServiceHandler(svc RegistrarServiceHandler, opts ...connect.Han
 		connect.WithSchema(registrarServiceMethods.ByName("ReconcileAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	registrarServiceCancelInvitationsHandler := connect.NewUnaryHandlerSimple(
+		RegistrarServiceCancelInvitationsProcedure,
+		svc.CancelInvitations,
+		connect.WithSchema(registrarServiceMethods.ByName("CancelInvitations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.RegistrarService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RegistrarServiceEnrollPatientsProcedure:
@@ -194,6 +223,8 @@ func NewRegistrarServiceHandler(svc RegistrarServiceHandler, opts ...connect.Han
 			registrarServiceRotatePatientKeyHandler.ServeHTTP(w, r)
 		case RegistrarServiceReconcileAccountsProcedure:
 			registrarServiceReconcileAccountsHandler.ServeHTTP(w, r)
+		case RegistrarServiceCancelInvitationsProcedure:
+			registrarServiceCancelInvitationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -217,4 +248,8 @@ func (UnimplementedRegistrarServiceHandler) RotatePatientKey(context.Context, *v
 
 func (UnimplementedRegistrarServiceHandler) ReconcileAccounts(context.Context, *v1.ReconcileAccountsRequest) (*v1.ReconcileAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RegistrarService.ReconcileAccounts is not implemented"))
+}
+
+func (UnimplementedRegistrarServiceHandler) CancelInvitations(context.Context, *v1.CancelInvitationsRequest) (*v1.CancelInvitationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RegistrarService.CancelInvitations is not implemented"))
 }

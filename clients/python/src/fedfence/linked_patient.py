@@ -246,7 +246,7 @@ class LinkedPatient(Revoker):
         return self.list_mandates()
 
     def _fetch_mandates(self, **limits: Any) -> tuple[ConsentState, InvalidDataError | None]:
-        """Adopt the ledger's list in memory. Return it unverified, and any error of its verification."""
+        """Adopt the ledger's list in memory. Return it unverified, with the suspended mandates, and any error."""
         verified = ConsentState()
 
         def replace_mandates(state: ConsentState) -> None:
@@ -266,7 +266,8 @@ class LinkedPatient(Revoker):
                 lambda: list_device_mandates(self.client, self.id, self.device_key, known_terms, **limits)
             )
             listed, unverified = response.get("mandates", []), ConsentState()
-            for item in listed:
+            # The portal offers to renew a suspended mandate until it is revoked.
+            for item in listed + response.get("suspendedMandates", []):
                 with suppress(InvalidDataError):
                     unverified.record_grant(SignedPayload.parse_json(item["grant"]), get_integer(item, "position"), 0)
             try:

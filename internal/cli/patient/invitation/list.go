@@ -30,6 +30,8 @@ type List struct {
 	rows   []row
 	// keyIndex is that of the registrar's identifier among the cells.
 	keyIndex int
+	// IsRenewal is set if the file has patient IDs, for which earlier codes may exist.
+	IsRenewal bool
 }
 
 type row struct {
@@ -68,6 +70,7 @@ func ReadList(path, keyColumn string) (*List, error) {
 		return nil, fmt.Errorf("column %q is one that this command writes, expected your own identifier of each patient", keyColumn)
 	}
 	identifiers, patientIndex := make(identifierSet), slices.Index(names, patientIDColumn)
+	list.IsRenewal = patientIndex >= 0
 	lineByPatient := make(map[protocol.PatientID]int)
 	var ids []identifier
 	err = table.ForEachRow(func(source csvfile.Row) error {

@@ -79,6 +79,7 @@ var Policies = map[string]Policy{
 	rpc.RegistrarServiceRevokePatientProcedure:    {Lane: ConsentLane, Roles: registrars, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout},
 	rpc.RegistrarServiceRotatePatientKeyProcedure: {Lane: ConsentLane, Roles: registrars, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout},
 
+	rpc.RegistrarServiceCancelInvitationsProcedure: {Lane: CommandLane, Roles: registrars, MaxRequestBytes: 64 << 10, Timeout: ShortTimeout},
 	rpc.RegistrarServiceReconcileAccountsProcedure: {Lane: ConsentLane, Roles: registrars, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout},
 	rpc.RecoveryServiceGetLedgerContactProcedure:   {Lane: StatusLane, Roles: operators, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout, ServedWhileRecovering: true},
 

@@ -105,7 +105,7 @@ export default {
   chooseStudies: 'Choose studies',
   declineRenewal: 'Do not continue',
   renewalNotice: 'Each study that you select continues with the terms and the end date that you signed. You can read those terms under History.',
-  renewalAfterRestore: 'If you revoked one of these elsewhere after {time}, do not select it.',
+  renewalAfterRestore: 'If you revoked one of these on a device or in another browser after {time}, do not select it.',
   renewalDetail: 'Until {date} · Devices: {names}',
   renewalWaits: 'Not possible yet: the registrar or the ethics board must finish a check first. Come back later.',
   renewalHasNewTerms: 'The terms have changed. Open this study in your list to read and sign them.',

@@ -105,7 +105,7 @@ export default {
   chooseStudies: 'Chọn nghiên cứu',
   declineRenewal: 'Không tiếp tục',
   renewalNotice: 'Mỗi nghiên cứu bạn chọn sẽ tiếp tục với các điều khoản và ngày kết thúc mà bạn đã ký. Bạn có thể đọc các điều khoản đó trong mục Lịch sử.',
-  renewalAfterRestore: 'Nếu sau {time} bạn đã rút lại đồng ý với nghiên cứu nào trong số này ở nơi khác, đừng chọn nghiên cứu đó.',
+  renewalAfterRestore: 'Nếu sau {time} bạn đã rút lại đồng ý với nghiên cứu nào trong số này trên một thiết bị hoặc trình duyệt khác, đừng chọn nghiên cứu đó.',
   renewalDetail: 'Đến {date} · Thiết bị: {names}',
   renewalWaits: 'Hiện chưa thể tiếp tục: bộ phận đăng ký hoặc hội đồng đạo đức cần kiểm tra xong trước. Hãy quay lại sau.',
   renewalHasNewTerms: 'Các điều khoản đã thay đổi. Hãy mở nghiên cứu này trong danh sách của bạn để đọc và ký.',

@@ -48,11 +48,13 @@ function declineRenewals(renewals) {
   });
 }
 
-function createRenewalItem(state, { grant, obstacleKey }) {
+/** A suspended mandate is not preselected: the restore may have lost its revocation by a device that has not connected since. */
+function createRenewalItem(state, { mandate, grant, obstacleKey }) {
+  const checked = !obstacleKey && mandate.state !== 'SUSPENDED';
   const detail = translateKey(obstacleKey ?? 'renewalDetail', { date: formatDate(grant.expiryMs), names: formatDeviceNames(state, grant.deviceKeys) });
   return createElement('div', {},
     createElement('label', {},
-      createElement('input', { type: 'checkbox', name: 'study', value: grant.studyId, checked: !obstacleKey, disabled: Boolean(obstacleKey) }),
+      createElement('input', { type: 'checkbox', name: 'study', value: grant.studyId, checked, disabled: Boolean(obstacleKey) }),
       formatStudy(state, grant.studyId)),
     createElement('p', { class: 'muted' }, detail));
 }
