@@ -56,3 +56,28 @@ func TestMissingHistoryBlocksAStop(t *testing.T) {
 	expected := []string{"ledger-1 lacks its copy of 7 models and 0 segments", "ledger-2 lacks its copy of 0 models and 2 segments"}
 	require.Equal(t, expected, operator.ListCopyBlockingReasons(members))
 }
+
+func TestStatusFailsBesideAnIsolatedReplica(t *testing.T) {
+	t.Parallel()
+	started := clustertest.StartCluster(t, localcluster.Options{Proxies: true, AggregatorCount: 1})
+	cli := &remoteCLI{t, started.Directory, t.TempDir()}
+	_, err := started.BlockTraffic([]string{"ledger-2"}, []string{"ledger-0", "ledger-1"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		stdout, _, err := cli.executeCommand("", "status")
+		return err != nil && strings.HasSuffix(err.Error(), "Not recovered: ledger-2") && strings.Contains(stdout, "replica has no leader")
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestSafeToStopRequiresRemainingClocksThatAgree(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 3)
+	require.NoError(t, started.KillNode("ledger-2"))
+	require.NoError(t, started.RestartWithClockOffset("ledger-2", 2*time.Second))
+	require.NoError(t, started.WaitUntilReady(t.Context()))
+	cli.requireSuccess("member", "safe-to-stop", "ledger-2", "--wait=1m")
+	require.Eventually(t, func() bool {
+		stdout, _, err := cli.executeCommand("", "member", "safe-to-stop", "ledger-1")
+		return err != nil && strings.Contains(stdout, "the clock of ledger-2 does not confirm that of ledger-0")
+	}, time.Minute, 100*time.Millisecond)
+}

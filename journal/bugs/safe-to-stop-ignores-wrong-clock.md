@@ -1,7 +1,10 @@
 # `safe-to-stop` approves a stop that leaves two clocks that disagree
 
-- **Status:** open. Its case fails on cluster version 4, and no fix was tried
+- **Status:** fixed
 - **Found by:** An independent tester, a model.
 - **Symptom:** With one clock 2 s ahead, the command approved the stop of another replica. Ledger time then stopped, and no version was published.
 - **Cause:** `listMajorityBlockingReasons` counts connected voters with all history. `ReplicaStatus` has no clock offset.
-- **Test:** `test/knownbugs/safe_to_stop_ignores_wrong_clock.py`, an expected failure.
+- **Fix:** `ReplicaStatus.clock_mismatch_members` applies the clock's own rule of agreement to each connected member, so it also names a round trip above 500 ms. The command needs a remaining voter with which a majority is connected and agrees. `status` names the mismatch. A minority of wrong clocks leaves every replica healthy, because each still keeps ledger time.
+- **Test:** `TestSafeToStopRequiresRemainingClocksThatAgree`.
+- **Cost:** None.
+- **Remains:** Replicas of earlier releases report no mismatch, so the command cannot compare two of them. `member remove` and `node revoke` check only history: a stolen or lost node must be removable beside any other fault.

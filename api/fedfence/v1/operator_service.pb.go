@@ -33,8 +33,10 @@ type ReplicaStatus struct {
 	ClockConfirmed bool   `protobuf:"varint,6,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
 	// How far ledger time is ahead of the confirmed clock, if by more than 250 ms.
 	TimeAheadMs int64 `protobuf:"varint,80,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
-	// The replica has applied none of its pending entries for 10 s, because its own disk or that of a needed voter is stalled.
+	// The replica has applied no entry for 10 s, although its log has a pending one or a voter has applied more.
 	Stalled bool `protobuf:"varint,81,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Connected members whose clocks are not provably within 250 ms of this replica's own. Gateways have no clock that counts.
+	ClockMismatchMembers []string `protobuf:"bytes,82,rep,name=clock_mismatch_members,json=clockMismatchMembers,proto3" json:"clock_mismatch_members,omitempty"`
 	// What a recovering replica waits for.
 	RecoveryState string `protobuf:"bytes,7,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
 	// The cluster version that the replica has applied, and the highest that its build supports.
@@ -163,6 +165,13 @@ func (x *ReplicaStatus) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetClockMismatchMembers() []string {
+	if x != nil {
+		return x.ClockMismatchMembers
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetRecoveryState() string {
@@ -1351,8 +1360,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xd8\n" +
-	"\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\x8e\v\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -1361,7 +1369,8 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
 	"\x0fclock_confirmed\x18\x06 \x01(\bR\x0eclockConfirmed\x12\"\n" +
 	"\rtime_ahead_ms\x18P \x01(\x03R\vtimeAheadMs\x12\x18\n" +
-	"\astalled\x18Q \x01(\bR\astalled\x12%\n" +
+	"\astalled\x18Q \x01(\bR\astalled\x124\n" +
+	"\x16clock_mismatch_members\x18R \x03(\tR\x14clockMismatchMembers\x12%\n" +
 	"\x0erecovery_state\x18\a \x01(\tR\rrecoveryState\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x12%\n" +

@@ -12,6 +12,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
 )
 
 // describeMissingHistory returns "" if the replica has its copy of every model and segment, and its object store works.
@@ -38,13 +39,39 @@ func describeMissingHistory(status *fedfencev1.ReplicaStatus) string {
 	return ""
 }
 
-// getSettledStatus is getReplicaStatus. It gives a replica that lacks history the time in which a healthy one fetches the latest models.
-func getSettledStatus(ctx context.Context, exchange *client.Client, name string) (*fedfencev1.ReplicaStatus, error) {
+// confirmedStatus is the result of fetchConfirmedStatus.
+type confirmedStatus struct {
+	*fedfencev1.ReplicaStatus
+	// isConfirmed is set if the replica had applied every acknowledged write.
+	isConfirmed bool
+}
+
+// fetchConfirmedStatus is getReplicaStatus, and checkHistory for a replica that can commit.
+// That also gives a replica which lacks history the time in which a healthy one fetches the latest models.
+func fetchConfirmedStatus(ctx context.Context, exchange *client.Client, name string, check fileCheck) (confirmedStatus, error) {
 	status, err := getReplicaStatus(ctx, exchange, name)
-	if status.GetServing() && status.GetLeader() != "" && status.GetModelsMissing() {
-		return cmp.Or(checkHistory(ctx, exchange, name, fileCheck{}), status), nil
+	if health.CheckCommits(status) != nil {
+		return confirmedStatus{status, false}, err
 	}
-	return status, err
+	checked := checkHistory(ctx, exchange, name, check)
+	return confirmedStatus{cmp.Or(checked, status), checked != nil}, nil
+}
+
+func (s confirmedStatus) checkHealth() error {
+	if !s.isConfirmed {
+		return cmp.Or(health.CheckCommits(s.ReplicaStatus), health.ErrUnconfirmed)
+	}
+	return health.CheckReplica(s.ReplicaStatus)
+}
+
+// describeFault describes why the replica is unhealthy, or else its missing history.
+func (s confirmedStatus) describeFault() string {
+	historyText, err := describeMissingHistory(s.ReplicaStatus), s.checkHealth()
+	// The history's description names the disk reserve too, and shows the progress of a learner.
+	if err == nil || historyText != "" && s.isConfirmed && s.GetModelsMissing() {
+		return historyText
+	}
+	return err.Error()
 }
 
 // fileCheck makes replicas check their files after startTime, and waits for that until deadline. The zero value accepts any earlier check.

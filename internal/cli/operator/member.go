@@ -46,11 +46,13 @@ type MemberRecord struct {
 	LostSegmentCount     uint64 `json:"lost_segment_count"`
 	LostModelCount       uint64 `json:"lost_model_count"`
 	disconnectedMembers  []string
+	clockMismatchMembers []string
 	hasAllHistory        bool
+	isHealthy            bool
 }
 
 func (m MemberRecord) isHealthyVoter() bool {
-	return m.Role == "leader" || m.Role == "voter"
+	return m.isHealthy && (m.Role == "leader" || m.Role == "voter")
 }
 
 // listMemberRecords asks each member itself, because the membership still names a voter that has lost its disk.
@@ -66,12 +68,8 @@ func listMemberRecords(ctx context.Context, exchange *client.Client, status *fed
 }
 
 func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfencev1.Member, check fileCheck) MemberRecord {
-	status, err := getReplicaStatus(ctx, exchange, member.GetName())
-	var checked *fedfencev1.ReplicaStatus
-	if status.GetServing() && status.GetLeader() != "" {
-		checked = checkHistory(ctx, exchange, member.GetName(), check)
-		status = cmp.Or(checked, status)
-	}
+	confirmed, err := fetchConfirmedStatus(ctx, exchange, member.GetName(), check)
+	status := confirmed.ReplicaStatus
 	role, detail := "recovering", ""
 	switch {
 	case err != nil:
@@ -81,17 +79,17 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 	case len(status.GetDivergedMembers()) > 0:
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
 	case status.GetStalled():
-		detail = describeDelay(status)
-	case checked == nil:
-		role, detail = "no_leader", "it cannot complete a linearizable read or a write"
+		detail = confirmed.describeFault()
+	case !confirmed.isConfirmed:
+		role, detail = "no_leader", confirmed.describeFault()
 	case protocol.IsGateway(member.GetName()):
 		role = gatewayRole
 	case !archive.HasAllHistory(status):
-		detail = describeMissingHistory(status)
+		detail = confirmed.describeFault()
 	case status.GetLeader() == member.GetName():
-		role, detail = "leader", describeMissingHistory(status)
+		role, detail = "leader", confirmed.describeFault()
 	default:
-		role, detail = "voter", describeMissingHistory(status)
+		role, detail = "voter", confirmed.describeFault()
 	}
 	if !member.GetVoter() && !protocol.IsGateway(member.GetName()) {
 		role, detail = "learner", cmp.Or(detail, "waiting for its promotion")
@@ -101,7 +99,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		Incarnation: member.GetIncarnation(), Detail: command.UserText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
 		SegmentCount: status.GetSegmentCount(), LocalSegmentCount: status.GetLocalSegmentCount(), UploadedSegmentCount: status.GetUploadedSegmentCount(),
 		MissingSegmentCount: status.GetMissingSegmentCount(), MissingModelCount: status.GetMissingModelCount(),
-		LostSegmentCount: status.GetLostSegmentCount(), LostModelCount: status.GetLostModelCount(), hasAllHistory: archive.HasAllHistory(checked),
+		LostSegmentCount: status.GetLostSegmentCount(), LostModelCount: status.GetLostModelCount(), hasAllHistory: confirmed.isConfirmed && archive.HasAllHistory(status),
+		clockMismatchMembers: status.GetClockMismatchMembers(), isHealthy: confirmed.checkHealth() == nil,
 	}
 }
 

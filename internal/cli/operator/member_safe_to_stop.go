@@ -34,8 +34,8 @@ func newMemberSafeToStopCommand() *cobra.Command {
 		Long: `Check that the named replicas and aggregators can be stopped together, and their disks replaced.
 A site stands for all of its nodes.
 The exit status is 0 only if the other replicas include a connected majority of the members, each
-with every acknowledged write and every model, if no member is still copying history,
-and if another aggregator is ready to take over. Each member reads all its files first.
+with every acknowledged write, every model and disk space for more, and with clocks that agree,
+if no member is still copying history, and if another aggregator is ready to take over. Each member reads all its files first.
 The check reserves nothing, so only one operator should stop nodes at a time.`,
 		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
 		Args:    command.RequireArguments(1, math.MaxInt),
@@ -158,6 +158,10 @@ func listMajorityBlockingReasons(remaining []MemberRecord, memberCount int) (rea
 			if slices.Contains(voter.disconnectedMembers, string(other.Name)) {
 				connectedCount--
 				reasons = append(reasons, fmt.Sprintf("%s has no direct connection with %s", voter.Name, other.Name))
+			} else if slices.Contains(voter.clockMismatchMembers, string(other.Name)) || slices.Contains(other.clockMismatchMembers, string(voter.Name)) {
+				// A replica of an earlier release reports no mismatch, so the report of either suffices.
+				connectedCount--
+				reasons = append(reasons, fmt.Sprintf("the clock of %s does not confirm that of %s, so ledger time could stop", other.Name, voter.Name))
 			}
 		}
 		maxConnectedCount = max(maxConnectedCount, connectedCount)
@@ -165,5 +169,5 @@ func listMajorityBlockingReasons(remaining []MemberRecord, memberCount int) (rea
 	if 2*maxConnectedCount > memberCount {
 		return nil
 	}
-	return append(reasons, fmt.Sprintf("%d of %d members would remain as connected, complete voters, expected a majority", maxConnectedCount, memberCount))
+	return append(reasons, fmt.Sprintf("%d of %d members would remain as connected, complete voters whose clocks agree, expected a majority", maxConnectedCount, memberCount))
 }

@@ -47,7 +47,7 @@ type replicaRecord struct {
 	Term           uint64           `json:"term"`
 	Position       uint64           `json:"position"`
 	ClockConfirmed bool             `json:"clock_confirmed"`
-	// Recovered is set if the replica votes, or is a gateway, and has its copy of all history.
+	// Recovered is set if the replica is a healthy voter or gateway, and has its copy of all history.
 	Recovered         bool             `json:"recovered"`
 	Detail            command.UserText `json:"detail"`
 	ClusterVersion    uint32           `json:"cluster_version"`
@@ -71,7 +71,7 @@ func NewStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the state of every ledger replica and aggregator",
 		Long: `Show the state of every ledger replica and aggregator. The exit status is 0 only if a ledger
-majority answers, and every replica confirms that it votes, applies writes, has the same records, and has its copy of all history.
+majority answers, and every replica confirms that it votes, has every acknowledged write, keeps ledger time, can store a model, has the same records, and has its copy of all history.
 A log archive, if the cluster has one, must be attached. It also shows what the loss of each site would cost, and names each link above 500 ms as unsupported. A majority of its witness must be cosigning, and no replica of it halted.`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -88,7 +88,7 @@ A log archive, if the cluster has one, must be attached. It also shows what the 
 				case slices.ContainsFunc(record.Ledgers, func(r replicaRecord) bool { return r.isStalled && !protocol.IsGateway(string(r.Name)) }):
 					err = errors.New("a replica applies no writes, so stop no other")
 				case len(record.unrecoveredNames) > 0:
-					err = fmt.Errorf("history lacks its full number of copies, so replace no other disk. Not recovered: %s", command.UserText(strings.Join(record.unrecoveredNames, ", ")))
+					err = fmt.Errorf("a replica is unhealthy or history lacks its full number of copies, so replace no other disk. Not recovered: %s", command.UserText(strings.Join(record.unrecoveredNames, ", ")))
 				case record.LogArchive != nil && record.LogArchive.State != archiveNone && record.LogArchive.State != archiveAttached:
 					err = errors.New("the log archive is not attached, so acknowledged writes may be only on the replicas' disks")
 				}
@@ -137,7 +137,8 @@ func getReplicaStatus(ctx context.Context, exchange *client.Client, name string)
 }
 
 func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server, members []*fedfencev1.Member) replicaRecord {
-	status, err := getSettledStatus(ctx, exchange, server.Name)
+	confirmed, err := fetchConfirmedStatus(ctx, exchange, server.Name, fileCheck{})
+	status := confirmed.ReplicaStatus
 	record := replicaRecord{
 		Name: command.UserText(server.Name), Address: command.UserText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
 		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()), isStalled: status.GetStalled(), status: status, archive: status.GetLogArchive(),
@@ -146,8 +147,8 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
 	}
 	if status.GetServing() {
-		record.Detail = cmp.Or(record.Detail, command.UserText(describeDelay(status)), command.UserText(describeMissingHistory(status)))
-		record.Recovered = !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
+		record.Detail = cmp.Or(record.Detail, command.UserText(confirmed.describeFault()), command.UserText(describeClock(status)))
+		record.Recovered = confirmed.checkHealth() == nil && !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
 			return member.GetRaftId() == status.GetMember().GetRaftId() && (member.GetVoter() || protocol.IsGateway(server.Name))
 		})
 	}
@@ -172,12 +173,12 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 	return record
 }
 
-func describeDelay(status *fedfencev1.ReplicaStatus) string {
+func describeClock(status *fedfencev1.ReplicaStatus) string {
 	switch {
-	case status.GetStalled():
-		return "applies no writes: its own disk, or that of a needed voter, is stalled"
 	case status.GetTimeAheadMs() > 0:
 		return fmt.Sprintf("ledger time is %v ahead of the clocks, and advances more slowly until they catch up", time.Duration(status.GetTimeAheadMs())*time.Millisecond)
+	case len(status.GetClockMismatchMembers()) > 0:
+		return "its clock is not confirmed by " + strings.Join(status.GetClockMismatchMembers(), ", ")
 	}
 	return ""
 }
@@ -226,9 +227,6 @@ func (s StatusRecord) printText(writer io.Writer) {
 	command.PrintSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tCLUSTER VERSION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
 		if r.State == "unreachable" {
 			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
-		}
-		if r.State == "leader" && !r.ClockConfirmed {
-			r.Detail = "no majority confirms the clock, so rounds wait"
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d of %d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.ClusterVersion, r.MaxClusterVersion, r.Detail)
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -84,5 +85,5 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 }
 
 func hasQuorum(status *fedfencev1.ReplicaStatus) bool {
-	return status.GetServing() && status.GetLeader() != "" && !status.GetStalled()
+	return health.CheckCommits(status) == nil
 }

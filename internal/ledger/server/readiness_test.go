@@ -1,18 +1,42 @@
 package server
 
 import (
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
-func TestOnlyVotersAndGatewaysAreReady(t *testing.T) {
-	checkMember := func(name string, isVoter bool) error {
-		return checkReplicaReadiness(&fedfencev1.ReplicaStatus{Serving: true, Leader: "ledger-0", Member: &fedfencev1.Member{Name: name, Voter: isVoter}})
+func TestReplicaAtItsReserveIsNotReadyWhileAMajorityHasSpace(t *testing.T) {
+	t.Parallel()
+	var ports freeport.Pool
+	t.Cleanup(ports.ReleaseAddresses)
+	metricsAddress, err := ports.ReserveAddress()
+	require.NoError(t, err)
+	c := startCluster(t, func(config *node.Config) {
+		if config.Name == "ledger-0" {
+			config.MetricsAddress = metricsAddress
+		}
+	})
+	waitForReadiness := func(expectedText string) {
+		c.waitUntil(func() bool {
+			response, err := http.Get("http://" + metricsAddress + "/readyz")
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			return strings.HasPrefix(string(body), expectedText)
+		})
 	}
-	require.NoError(t, checkMember("ledger-1", true))
-	require.NoError(t, checkMember("gateway-0", false))
-	require.ErrorContains(t, checkMember("ledger-1", false), "replica is a learner")
+	waitForReadiness("ok")
+	c.areDisksReserved[0].Store(true)
+	waitForReadiness("only the reserve for consent writes is free")
+	c.areDisksReserved[1].Store(true)
+	waitForReadiness("ok")
 }

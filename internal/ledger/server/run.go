@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
@@ -22,11 +21,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/cosignatures"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/history"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -176,27 +173,6 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	s.createLimiters()
 	s.registerMetrics(config.Metrics, config.DataDirectory)
 	return s, nil
-}
-
-func (s *server) checkReadiness() error {
-	if s.draining.Err() != nil {
-		return rpcerror.ErrDraining
-	}
-	return checkReplicaReadiness(s.replica.GetStatus())
-}
-
-func checkReplicaReadiness(status *fedfencev1.ReplicaStatus) error {
-	switch {
-	case !status.GetServing():
-		return fmt.Errorf("replica is recovering: %s", status.GetRecoveryState())
-	case status.GetLeader() == "":
-		return rpcerror.ErrNoLeader
-	case status.GetStalled():
-		return errors.New("replica applies no writes: its own disk, or that of a needed voter, is stalled")
-	case !status.GetMember().GetVoter() && !protocol.IsGateway(status.GetMember().GetName()):
-		return errors.New("replica is a learner: it does not count toward a majority until it has caught up")
-	}
-	return nil
 }
 
 // newHTTPServer returns a server that admits requests until ctx ends.

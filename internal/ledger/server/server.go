@@ -80,6 +80,7 @@ type server struct {
 
 	majority        majorityMonitor
 	leaderTime      atomic.Pointer[time.Time]
+	readinessChecks barrier.Shared
 	timeCommits     barrier.Shared
 	timeRefreshes   timeRefreshes
 	nextDelayReport atomic.Pointer[delayReport]

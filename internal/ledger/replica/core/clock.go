@@ -143,6 +143,15 @@ func countAgreeingSamples(samples []clockSample, index int) int {
 	return count
 }
 
+// hasClockMismatch reports whether both clocks count, and that of member would not confirm this replica's own.
+func (c *Core) hasClockMismatch(member *v1.Member, sample clockSample) bool {
+	if !hasClock(member) || !hasClock(c.latestMembership.findByName(c.name)) {
+		return false
+	}
+	samples := []clockSample{{originMs: c.wallTimeMs - c.now.Milliseconds()}, sample}
+	return c.now >= sample.validUntil || countAgreeingSamples(samples, 0) < len(samples)
+}
+
 // GetLedgerTime returns the time that an entry proposed now would get. It never decreases, and stops when the confirmation ends.
 func (c *Core) GetLedgerTime() (timeMs int64, confirmed bool) {
 	end := min(c.now, c.clock.validUntil)

@@ -316,6 +316,7 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 		ClockConfirmed:    clockConfirmed,
 		TimeAheadMs:       c.getTimeAheadMs(),
 		Stalled:           c.isStalled(),
+		DiskReserved:      c.isDiskReserved,
 		RecoveryState:     c.recovery.description,
 		ClusterVersion:    state.ClusterVersion,
 		MaxClusterVersion: c.config.MaxClusterVersion,
@@ -327,6 +328,8 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 		}
 		if senders, _ := c.getDirectSenders(p); c.now >= p.directUntil || !slices.Contains(senders, c.name) {
 			status.DisconnectedMembers = append(status.DisconnectedMembers, p.name)
+		} else if c.hasClockMismatch(member, p.clockSample) {
+			status.ClockMismatchMembers = append(status.ClockMismatchMembers, p.name)
 		}
 		if p.hasDiverged && c.getFreshStatus(p) != nil && !protocol.IsGateway(p.name) {
 			status.DivergedMembers = append(status.DivergedMembers, p.name)

@@ -22,7 +22,7 @@ const (
 type diskProgress struct {
 	// writeTicks is the age of the write in flight.
 	writeTicks int
-	// unappliedTicks is how long the log has had entries after appliedIndex.
+	// unappliedTicks is how long the log or a voter has had entries after appliedIndex.
 	unappliedTicks int
 	appliedIndex   uint64
 	// ledTerm is the last term in which this process led, or 0.
@@ -38,14 +38,21 @@ func (c *Core) tickDiskProgress() {
 		p.ledTerm = c.leadership.term
 	}
 	p.unappliedTicks++
-	if applied := c.applies.appliedIndex; applied != p.appliedIndex || applied >= c.log.getLastEntry().Index {
+	if applied := c.applies.appliedIndex; applied != p.appliedIndex || applied >= c.log.getLastEntry().Index && !c.isBehindVoter() {
 		p.appliedIndex, p.unappliedTicks = applied, 0
 	}
 }
 
+// isBehindVoter reports whether a reachable voter has applied more entries. A replica that needs a snapshot has none of them in its log.
+func (c *Core) isBehindVoter() bool {
+	return c.IsServing() && c.latestMembership.findMember(func(member *v1.Member) bool {
+		return member.Voter && c.getFreshStatus(c.findPeer(member.Name)).GetAppliedIndex() > c.applies.appliedIndex
+	}) != nil
+}
+
 func (c *Core) isWriteSlow() bool { return c.diskProgress.writeTicks >= slowWriteTicks }
 
-// isStalled reports whether this replica's disk, or the lack of a majority that can append, has stopped its ledger.
+// isStalled reports whether this replica's disk, the lack of a majority that can append, or a missing snapshot has stopped its ledger.
 func (c *Core) isStalled() bool { return c.IsServing() && c.diskProgress.unappliedTicks >= stallTicks }
 
 // getReportedLastEntry leaves out the uncommitted entries of a slow write. This replica has not acknowledged

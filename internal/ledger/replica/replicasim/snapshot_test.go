@@ -24,3 +24,19 @@ func TestColdStartSendsASlowSnapshotOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerWithoutItsSnapshotIsStalled(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		leader, follower := replicas[0], replicas[1]
+		follower.RefusesSnapshots = true
+		s.IsolateReplica(follower)
+		s.enrollPatients(leader, 600)
+		s.RunFor(5 * time.Second)
+		s.Network.UnblockLinks()
+		s.waitUntil(12*time.Second, func() bool { return follower.GetStatus().Stalled })
+		require.False(t, leader.GetStatus().Stalled)
+		follower.RefusesSnapshots = false
+		s.waitUntil(time.Minute, func() bool { return follower.ReceivedSnapshotCount > 0 && !follower.GetStatus().Stalled })
+	})
+}

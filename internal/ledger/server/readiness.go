@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
+)
+
+// readinessInterval bounds the rate of the barriers that overlapping requests for /readyz cause.
+const readinessInterval = 50 * time.Millisecond
+
+func (s *server) checkReadiness() error {
+	if s.draining.Err() != nil {
+		return rpcerror.ErrDraining
+	}
+	if err := health.CheckConsentService(s.replica.GetStatus()); err != nil {
+		return err
+	}
+	return s.readinessChecks.AwaitBarrier(context.Background(), readinessInterval, s.confirmHealth)
+}
+
+// confirmHealth ignores a fault of the clocks or the disk space that affects the whole cluster.
+// Consent writes still commit then, and a load balancer would otherwise send them to no replica.
+func (s *server) confirmHealth() error {
+	ctx, cancel := context.WithTimeout(s.draining, limits.QuorumTimeout)
+	defer cancel()
+	leaderView, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
+	if err != nil {
+		return health.ErrUnconfirmed
+	}
+	status := s.replica.GetStatus()
+	status.ClockConfirmed = status.GetClockConfirmed() || !leaderView.GetClockConfirmed()
+	status.DiskReserved = status.GetDiskReserved() && s.replica.CheckMajorityDiskSpace() == nil
+	return health.CheckReplica(status)
+}
