@@ -27,6 +27,8 @@ type state struct {
 	Credentials      credentialState
 	Nodes            nodeState
 	Patients         map[protocol.PatientID]*patientState
+	// CredentialRevocations also covers certificates that Credentials does not know.
+	CredentialRevocations credentialRevocations
 	// UnreconciledRegistrars are those for whom grants wait after a restore.
 	UnreconciledRegistrars []string
 	// Studies is indexed by study ID minus 1.
@@ -91,10 +93,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 	if s.statement != nil {
 		s.statement.advanceReplay(s.TimeMs)
 	}
-	if credential := record.GetCommand().GetCredential(); credential != nil {
-		s.Credentials.registerCredential(credential)
-	}
-	if err := cmp.Or(s.checkNamedCluster(entry), s.checkValidity(entry)); err != nil {
+	if err := cmp.Or(s.admitCredential(record.GetCommand()), s.checkNamedCluster(entry), s.checkValidity(entry)); err != nil {
 		return err
 	}
 	var expected effect
@@ -122,6 +121,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		s.Credentials.registerCredential(kind.RegisterCredential)
 	case *fedfencev1.Command_RevokeCredential:
 		s.Credentials.revokeCredentials(kind.RevokeCredential)
+		s.CredentialRevocations.addRevocation(kind.RevokeCredential)
 	case *fedfencev1.Command_MarkBenchmarkCluster:
 		s.Summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), s.ArchiveEventCount+1)
 	default:

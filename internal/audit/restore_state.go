@@ -33,6 +33,7 @@ func (s *state) applyRestore(restore *fedfencev1.Restore, position uint64) error
 	for _, patient := range s.Patients {
 		s.endMandates(patient, protocol.AllStudies, position)
 	}
+	s.CredentialRevocations = credentialRevocations{}
 	err := s.checkRegistrars(restore.GetRegistrars())
 	if s.RestorePosition, s.UnreconciledRegistrars = position, slices.Clone(restore.GetRegistrars()); s.FormatVersion >= quotaFormatVersion {
 		s.Credentials.resetCredentials()

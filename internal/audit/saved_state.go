@@ -18,7 +18,7 @@ import (
 // change with the types below state and with the rules of a replay, so that a replay begins again.
 const (
 	stateHeaderPrefix = "fedfence/replay-state/"
-	stateHeader       = stateHeaderPrefix + "5\n"
+	stateHeader       = stateHeaderPrefix + "6\n"
 )
 
 // savedState is the result of a successful replay.

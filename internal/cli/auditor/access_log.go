@@ -38,6 +38,9 @@ prints the entries of the others, and fails.`,
 				return err
 			}
 			return command.RunWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, exchange *client.Client) error {
+				if err := flags.setPeriod(ctx, exchange, filter); err != nil {
+					return err
+				}
 				var progress command.StageProgress
 				merged := &mergedLog{exchange: exchange, records: []AccessRecord{}, advance: progress.StartStage("entries", -1)}
 				err := merged.readNodes(ctx, filter, roles)
@@ -52,7 +55,7 @@ prints the entries of the others, and fails.`,
 			})
 		},
 	}
-	cmd.Flags().StringVar(&flags.from, "from", "", "first `time`: a date at midnight UTC, an RFC 3339 time, or a duration before now, such as 7d")
+	cmd.Flags().StringVar(&flags.from, "from", "", "first `time`: a date at midnight UTC, an RFC 3339 time, or a duration before ledger time, such as 7d")
 	cmd.Flags().StringVar(&flags.to, "to", "", "`time` before which the list ends")
 	cmd.Flags().StringVar(&flags.reader, "reader", "", "only this `ROLE[/NAME]`, or patient")
 	cmd.Flags().StringVar(&flags.resource, "resource", "", "only this `kind`: "+strings.Join(protocol.ListResources(), ", "))
@@ -61,11 +64,11 @@ prints the entries of the others, and fails.`,
 	return command.AddRemoteFlags(cmd)
 }
 
-// parseFilter returns a request without a role, and the roles whose logs can match it.
+// parseFilter returns a request without a role or a period, and the roles whose logs can match it.
 func (f accessLogFlags) parseFilter() (*fedfencev1.ListAccessesRequest, []pki.Role, error) {
-	fromMs, fromErr := parsePastTime("from", f.from)
-	toMs, toErr := parsePastTime("to", f.to)
-	filter, roles := &fedfencev1.ListAccessesRequest{FromMs: fromMs, ToMs: toMs, Resource: f.resource}, pki.ClientRoles
+	_, fromErr := parsePastTime("from", f.from, time.Now())
+	_, toErr := parsePastTime("to", f.to, time.Now())
+	filter, roles := &fedfencev1.ListAccessesRequest{Resource: f.resource}, pki.ClientRoles
 	if f.resource != "" && !slices.Contains(protocol.ListResources(), f.resource) {
 		return nil, nil, fmt.Errorf("--resource is %q, expected one of %v", f.resource, protocol.ListResources())
 	}
@@ -84,15 +87,27 @@ func (f accessLogFlags) parseFilter() (*fedfencev1.ListAccessesRequest, []pki.Ro
 	return filter, roles, errors.Join(fromErr, toErr)
 }
 
-// parsePastTime returns 0 for an empty value. A duration counts back from the local clock.
-func parsePastTime(flagName, value string) (timeMs int64, err error) {
+// setPeriod counts durations back from ledger time. While that is stopped, entries have the later time
+// of their node's clock, so --to counts from the local clock if that is later.
+func (f accessLogFlags) setPeriod(ctx context.Context, exchange *client.Client, filter *fedfencev1.ListAccessesRequest) error {
+	ledgerTime, err := command.FetchLedgerTime(ctx, exchange)
+	if err != nil {
+		return err
+	}
+	fromMs, fromErr := parsePastTime("from", f.from, ledgerTime)
+	toMs, toErr := parsePastTime("to", f.to, time.UnixMilli(max(ledgerTime.UnixMilli(), time.Now().UnixMilli())))
+	filter.FromMs, filter.ToMs = fromMs, toMs
+	return errors.Join(fromErr, toErr)
+}
+
+// parsePastTime returns 0 for an empty value. A duration counts back from now.
+func parsePastTime(flagName, value string, now time.Time) (timeMs int64, err error) {
 	if value == "" {
 		return 0, nil
 	}
 	if parsed, isAbsolute := command.ParseAbsoluteTime(value); isAbsolute {
 		return parsed.UnixMilli(), nil
 	}
-	now := time.Now()
 	later, err := command.ParseTime(flagName, value, now)
 	return now.Add(now.Sub(later)).UnixMilli(), err
 }

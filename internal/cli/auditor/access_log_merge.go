@@ -99,7 +99,7 @@ func (m *mergedLog) addPage(name string, role pki.Role, fromMs int64, page *fedf
 		})
 	}
 	if timeMs := page.GetRetainedFromMs(); timeMs > fromMs {
-		m.warnings = append(m.warnings, fmt.Sprintf("%s has deleted its entries of the role %s before %s", name, role, command.FormatTime(timeMs)))
+		m.warnings = append(m.warnings, fmt.Sprintf("%s has deleted entries of the role %s before %s", name, role, command.FormatTime(timeMs)))
 	}
 	if count := page.GetDamagedLineCount(); count > 0 {
 		m.warnings = append(m.warnings, fmt.Sprintf("%s has damaged lines for the role %s: %d", name, role, count))

@@ -34,6 +34,7 @@ var errBufferFull = errors.New("the access log's buffer is full")
 type Log struct {
 	directory    string
 	maxFileBytes int64
+	isShared     bool
 
 	bufferMutex sync.Mutex
 	buffer      []byte
@@ -158,8 +159,8 @@ func (l *Log) openFile() error {
 		number++
 	}
 	for _, earlier := range numbers {
-		if earlier+fileCount <= number {
-			err = errors.Join(err, os.Remove(l.getPath(earlier)))
+		if err == nil && earlier+fileCount <= number {
+			err = l.deleteFile(earlier)
 		}
 	}
 	if err != nil {
@@ -192,14 +193,16 @@ func (l *Log) getPath(number uint64) string {
 }
 
 // ListFileNumbers returns them in ascending order.
-func (l *Log) ListFileNumbers() (numbers []uint64, err error) {
+func (l *Log) ListFileNumbers() ([]uint64, error) { return l.listNumbers(fileNameFormat) }
+
+func (l *Log) listNumbers(nameFormat string) (numbers []uint64, err error) {
 	entries, err := os.ReadDir(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
 		var number uint64
-		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &number); err == nil && entry.Name() == fmt.Sprintf(fileNameFormat, number) {
+		if _, err := fmt.Sscanf(entry.Name(), nameFormat, &number); err == nil && entry.Name() == fmt.Sprintf(nameFormat, number) {
 			numbers = append(numbers, number)
 		}
 	}

@@ -117,3 +117,47 @@ func BenchmarkAppendEntry(b *testing.B) {
 		})
 	}
 }
+
+func TestReaderCannotDisplaceTheEntriesOfAnother(t *testing.T) {
+	const maxBytes, earlyCount, floodCount = 128 << 10, 20, 1500
+	log := NewShared(t.TempDir(), maxBytes)
+	for timeMs := range int64(earlyCount + floodCount) {
+		entry := newEntry(timeMs)
+		if entry.Reader = "auditor/second"; timeMs < earlyCount {
+			entry.Reader = "auditor/first"
+		}
+		require.NoError(t, log.AppendEntry(entry))
+	}
+	require.NoError(t, log.Close())
+	times, retainedFromMs, damagedCount := readTimes(t, log, &fedfencev1.ListAccessesRequest{Reader: "auditor/first"})
+	require.Len(t, times, earlyCount)
+	require.Greater(t, retainedFromMs, int64(earlyCount))
+	require.Zero(t, damagedCount)
+
+	// A crash may follow the retained file, and precede the deletion.
+	number, err := log.findRetainedNumber()
+	require.NoError(t, err)
+	retained, err := os.ReadFile(log.getRetainedPath(number))
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(retained), maxBytes/8)
+	require.NoError(t, os.WriteFile(log.getPath(number), retained, 0o600))
+	times, _, _ = readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.IsIncreasing(t, times)
+	require.NoError(t, log.deleteFile(number))
+	laterTimes, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Equal(t, times, laterTimes)
+}
+
+func TestRetainedFileSpansSeveralPages(t *testing.T) {
+	const entryCount = 30_000
+	log := NewShared(t.TempDir(), 1<<30)
+	log.maxFileBytes = pageBytes * 5 / 4
+	for timeMs := range int64(entryCount) {
+		require.NoError(t, log.AppendEntry(newEntry(timeMs)))
+	}
+	require.NoError(t, log.Close())
+	require.NoError(t, log.deleteFile(1))
+	times, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Len(t, times, entryCount)
+	require.IsIncreasing(t, times)
+}

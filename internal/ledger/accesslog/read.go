@@ -22,7 +22,11 @@ const pageBytes = 2 << 20
 var ErrInvalidPageToken = errors.New("page_token is not that of an earlier response")
 
 // cursor is the start of a line.
-type cursor struct{ FileNumber, Offset uint64 }
+type cursor struct {
+	FileNumber, Offset uint64
+	// IsRetained selects the retained file of FileNumber, which precedes the numbered files.
+	IsRetained bool
+}
 
 // ReadPage returns the next entries that match the request, oldest first. It ignores the request's role.
 func (l *Log) ReadPage(request *fedfencev1.ListAccessesRequest) (*fedfencev1.ListAccessesResponse, error) {
@@ -35,14 +39,20 @@ func (l *Log) ReadPage(request *fedfencev1.ListAccessesRequest) (*fedfencev1.Lis
 	_ = l.WriteEntries() // A full disk must not hide the earlier entries, and the next SyncEntries reports it.
 	page := new(fedfencev1.ListAccessesResponse)
 	numbers, err := l.ListFileNumbers()
-	index, isRetained := slices.BinarySearch(numbers, next.FileNumber)
-	if err != nil || index == len(numbers) {
+	retainedNumber, retainedErr := l.findRetainedNumber()
+	// A file remains for a moment after its entries are retained.
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number <= retainedNumber })
+	index, exists := slices.BinarySearch(numbers, next.FileNumber)
+	if err = errors.Join(err, retainedErr); err != nil || index == len(numbers) {
 		return page, err
 	}
-	if !isRetained {
+	if retainedNumber > 0 && (next == cursor{} || next.IsRetained && next.FileNumber == retainedNumber) {
+		return l.readRetainedPage(request, cursor{retainedNumber, next.Offset, true})
+	}
+	if !exists {
 		next = cursor{FileNumber: numbers[index]}
 	}
-	scan := pageScan{request: request, page: page, followsDeletion: !isRetained && next.FileNumber > 1}
+	scan := pageScan{request: request, page: page, followsDeletion: !exists && next.FileNumber > 1}
 	scannedBytes, err := scan.scanFile(l.getPath(next.FileNumber), int64(next.Offset))
 	if err != nil {
 		return nil, err
@@ -55,6 +65,18 @@ func (l *Log) ReadPage(request *fedfencev1.ListAccessesRequest) (*fedfencev1.Lis
 	}
 	page.NextPageToken, err = binary.Append(nil, binary.BigEndian, next)
 	return page, err
+}
+
+// readRetainedPage ends with a cursor in the deleted file, so that the next page reports the deletion.
+func (l *Log) readRetainedPage(request *fedfencev1.ListAccessesRequest, next cursor) (*fedfencev1.ListAccessesResponse, error) {
+	scan := pageScan{request: request, page: new(fedfencev1.ListAccessesResponse)}
+	scannedBytes, err := scan.scanFile(l.getRetainedPath(next.FileNumber), int64(next.Offset))
+	if err != nil {
+		return nil, err
+	}
+	next.Offset, next.IsRetained = next.Offset+uint64(scannedBytes), scannedBytes >= pageBytes
+	scan.page.NextPageToken, err = binary.Append(nil, binary.BigEndian, next)
+	return scan.page, err
 }
 
 type pageScan struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -48,7 +49,11 @@ func (l *roleLog) commitEntries(ctx context.Context) error {
 func newAccessLogs(config *node.Config) map[pki.Role]*roleLog {
 	logs := make(map[pki.Role]*roleLog)
 	for _, role := range append([]pki.Role{protocol.PatientReader, pki.RoleAggregator}, pki.ClientRoles...) {
-		logs[role] = &roleLog{Log: accesslog.New(filepath.Join(config.DataDirectory, accessLogDirectoryName, string(role)), config.AccessLogBytes)}
+		newLog := accesslog.New
+		if slices.Contains(pki.ClientRoles, role) {
+			newLog = accesslog.NewShared
+		}
+		logs[role] = &roleLog{Log: newLog(filepath.Join(config.DataDirectory, accessLogDirectoryName, string(role)), config.AccessLogBytes)}
 	}
 	return logs
 }
@@ -87,8 +92,17 @@ func (s *server) recordManifestAccess(ctx context.Context, studyID uint32, versi
 	return s.recordVersionAccess(ctx, protocol.ResourceManifest, studyID, version)
 }
 
+// recordVersionReceiptAccess logs a receipt that contains the manifest as a read of that.
+func (s *server) recordVersionReceiptAccess(ctx context.Context, studyID uint32, version uint64) error {
+	resource := protocol.ResourceReceipt
+	if disclosure.CanReadManifests(getCaller(ctx)) {
+		resource = protocol.ResourceManifest
+	}
+	return s.recordVersionAccess(ctx, resource, studyID, version)
+}
+
 func (s *server) appendAccess(role pki.Role, access *fedfencev1.Access) error {
-	access.TimeMs, _ = s.replica.GetLedgerTime()
+	access.TimeMs = s.estimateTimeMs()
 	err := s.accessLogs[role].AppendEntry(access)
 	if err != nil {
 		s.metrics.accessLogErrors.Inc()

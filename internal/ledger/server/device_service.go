@@ -43,10 +43,11 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 	if err != nil {
 		return nil, err
 	}
-	nowMs := s.ledger.GetState().TimeMs
-	response, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
-		return r.ListDeviceMandates(patient, key, nowMs)
-	})
+	response, err := readMandates(ctx, s.server, func(nowMs int64) (*fedfencev1.ListDeviceMandatesResponse, error) {
+		return readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
+			return r.ListDeviceMandates(patient, key, nowMs)
+		})
+	}, listGrantExpiries)
 	if !request.GetReadsValidity() && err == nil {
 		err = removeValidities(response)
 	}
@@ -57,4 +58,14 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 		}
 	}
 	return response, err
+}
+
+func listGrantExpiries(response *fedfencev1.ListDeviceMandatesResponse) (expiriesMs []int64) {
+	for _, mandate := range response.GetMandates() {
+		payload, _ := protocol.ParsePayload(mandate.GetGrant().GetPayload()) // The reader has parsed it.
+		if grant, isGrant := payload.(*protocol.Grant); isGrant {
+			expiriesMs = append(expiriesMs, grant.ExpiryMs)
+		}
+	}
+	return expiriesMs
 }

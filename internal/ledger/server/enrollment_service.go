@@ -89,6 +89,10 @@ func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
 // revocationCount is that of the key which verified the code.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, revocationCount int, generation uint32, publicKey []byte) (uint32, error) {
 	if err := s.checkCodeExpiry(ctx, code); err != nil {
+		// Another attempt may have committed before the expiry did. None can afterwards, from cluster version 4.
+		if currentGeneration := s.ledger.GetKeyGeneration(code.patient); currentGeneration >= generation {
+			return currentGeneration, s.checkOutdatedCode(code, currentGeneration, publicKey)
+		}
 		return 0, err
 	}
 	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
@@ -107,22 +111,13 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 
 // checkCodeExpiry rejects a code only once a committed entry shows its expiry, so that the rejection is final.
 func (s enrollmentService) checkCodeExpiry(ctx context.Context, code enrollmentCode) error {
-	estimateMs, isConfirmed := s.replica.GetLedgerTime()
-	if !isConfirmed {
-		// Ledger time has stopped, as it does after a pause of the replicas.
-		estimateMs = max(estimateMs, s.node.ReadClock().UnixMilli())
-	}
-	hasEstimatedExpiry := estimateMs >= code.getExpiryMs()
-	if hasEstimatedExpiry {
-		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
+	if s.estimateTimeMs() >= code.getExpiryMs() {
+		if err := s.awaitCommittedTime(ctx, code.getExpiryMs()); err != nil {
 			return err
 		}
 	}
 	if rejection := statemachine.CheckCodeExpiry(code.getExpiryMs(), s.ledger.GetState().TimeMs); rejection != nil {
 		return rpcerror.WrapRejection(rejection)
-	}
-	if hasEstimatedExpiry {
-		return rpcerror.NewUnavailable("the code has expired by this replica's clock, but no majority has confirmed that time")
 	}
 	return nil
 }

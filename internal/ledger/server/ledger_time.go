@@ -2,10 +2,14 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 // timeCommitDelay bounds the rate of the log entries that anyone can cause with reads.
@@ -14,11 +18,16 @@ const timeCommitDelay = 50 * time.Millisecond
 // timeRefreshTimeout bounds a read's wait for the disks. It is half of the clients' default attempt timeout.
 const timeRefreshTimeout = 500 * time.Millisecond
 
+// maxTimeCommitCount entries, which are timeCommitDelay apart, cover the difference between the estimates of a replica and its leader.
+const maxTimeCommitCount = 2 + consent.MaxClockOffsetMs/int(timeCommitDelay/time.Millisecond)
+
+var errExpiryUnconfirmed = rpcerror.NewUnavailable("an expiry has passed by this replica's clock, but no majority has confirmed that time")
+
 // timeRefreshes lets concurrent reads share an entry that advances ledger time.
 type timeRefreshes struct{ barrier.Bounded }
 
 // awaitCommit shares a call of proposeTime, unless isCurrent. It returns nil after timeRefreshTimeout, because
-// the committed time never decreases either.
+// the committed time never decreases either, and readMandates waits for an expiry.
 func (r *timeRefreshes) awaitCommit(ctx context.Context, isCurrent func() bool, proposeTime func() error) error {
 	return r.AwaitWrite(ctx, timeRefreshTimeout, timeCommitDelay, isCurrent, proposeTime)
 }
@@ -37,10 +46,64 @@ func reportsLedgerTime(procedure string) bool {
 // awaitCurrentTime is awaitBarrier, and refreshTime for the time of the call.
 func (s *server) awaitCurrentTime(ctx context.Context) error {
 	estimateMs, isConfirmed := s.replica.GetLedgerTime()
-	if err := s.awaitBarrier(ctx); err != nil || !isConfirmed {
+	if err := s.awaitBarrier(ctx); err != nil {
 		return err
 	}
+	if !isConfirmed {
+		// After a stall or a partition, the barrier's round trip confirms the clock again.
+		if estimateMs, isConfirmed = s.replica.GetLedgerTime(); !isConfirmed {
+			return nil
+		}
+	}
 	return s.refreshTime(ctx, estimateMs)
+}
+
+// estimateTimeMs returns ledger time. While that is stopped, it returns this node's clock if that is later.
+func (s *server) estimateTimeMs() int64 {
+	estimateMs, isConfirmed := s.replica.GetLedgerTime()
+	if !isConfirmed {
+		return max(estimateMs, s.node.ReadClock().UnixMilli())
+	}
+	return estimateMs
+}
+
+// awaitCommittedTime returns nil once the committed time is at least timeMs, which estimateTimeMs has reached.
+func (s *server) awaitCommittedTime(ctx context.Context, timeMs int64) error {
+	for commitCount := 0; s.ledger.GetState().TimeMs < timeMs; commitCount++ {
+		if commitCount == maxTimeCommitCount {
+			return errExpiryUnconfirmed
+		}
+		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readMandates calls read with the committed time. That may lag, so if a mandate which the response
+// shows as active has expired meanwhile, it commits the time and reads again. No other read waits for a slow disk.
+func readMandates[Response any](ctx context.Context, s *server, read func(nowMs int64) (Response, error), listActiveExpiries func(Response) []int64) (Response, error) {
+	response, err := read(s.ledger.GetState().TimeMs)
+	if err != nil {
+		return response, err
+	}
+	expiriesMs := listActiveExpiries(response)
+	if len(expiriesMs) == 0 {
+		return response, nil
+	}
+	estimateMs := s.estimateTimeMs()
+	if expiriesMs = slices.DeleteFunc(expiriesMs, func(expiryMs int64) bool { return !consent.IsExpired(expiryMs, estimateMs) }); len(expiriesMs) == 0 {
+		return response, nil
+	}
+	call := limits.GetCall(ctx)
+	call.ReleaseSlot()
+	if err = s.awaitCommittedTime(ctx, slices.Max(expiriesMs)-consent.MaxClockOffsetMs); err == nil {
+		err = call.AcquireSlot(ctx)
+	}
+	if err != nil {
+		return *new(Response), err
+	}
+	return read(s.ledger.GetState().TimeMs)
 }
 
 // refreshTime commits an entry if the last one is more than timeCommitDelay older than estimateMs.

@@ -156,13 +156,14 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
 	var audit *fedfencev1.GetAuditResponse
 	err := s.runAudit(ctx, request, protocol.ResourceAudit, func(patient protocol.PatientID) (err error) {
-		nowMs := s.ledger.GetState().TimeMs
-		audit, err = readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.GetAuditResponse, error) {
-			if request.GetOmitsContributions() {
-				return r.GetConsentHistory(ctx, patient, nowMs, request.GetPageToken())
-			}
-			return r.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
-		})
+		audit, err = readMandates(ctx, s.server, func(nowMs int64) (*fedfencev1.GetAuditResponse, error) {
+			return readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.GetAuditResponse, error) {
+				if request.GetOmitsContributions() {
+					return r.GetConsentHistory(ctx, patient, nowMs, request.GetPageToken())
+				}
+				return r.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
+			})
+		}, listAuditExpiries)
 		if errors.Is(err, statemachine.ErrNotFound) {
 			return rpcerror.RejectRequest(rpcerror.ReasonNotFound, "patient_id is not enrolled")
 		}
@@ -178,6 +179,16 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 		return nil, err
 	}
 	return audit, nil
+}
+
+// listAuditExpiries returns those of the active mandates.
+func listAuditExpiries(audit *fedfencev1.GetAuditResponse) (expiriesMs []int64) {
+	for _, mandate := range audit.GetMandates() {
+		if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+			expiriesMs = append(expiriesMs, mandate.GetExpiryMs())
+		}
+	}
+	return expiriesMs
 }
 
 func (s patientService) GetKeyPosition(ctx context.Context, request *fedfencev1.GetKeyPositionRequest) (*fedfencev1.GetKeyPositionResponse, error) {

@@ -46,7 +46,7 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 func (s receiptService) GetVersionReceipt(ctx context.Context, request *fedfencev1.GetVersionReceiptRequest) (*fedfencev1.GetVersionReceiptResponse, error) {
 	number, err := studyService(s).resolveVersion(ctx, request.GetStudyId(), request.Number)
 	if err == nil {
-		err = s.recordManifestAccess(ctx, request.GetStudyId(), number)
+		err = s.recordVersionReceiptAccess(ctx, request.GetStudyId(), number)
 	}
 	if err != nil {
 		return nil, err

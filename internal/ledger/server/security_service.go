@@ -37,8 +37,7 @@ func (s securityService) GetNodeTrust(_ context.Context, _ *fedfencev1.GetNodeTr
 }
 
 func (s securityService) ReportBackup(context.Context, *fedfencev1.ReportBackupRequest) (*fedfencev1.ReportBackupResponse, error) {
-	timeMs, _ := s.replica.GetLedgerTime()
-	s.metrics.backupTime.Set(float64(timeMs) / 1000)
+	s.metrics.backupTime.Set(float64(s.estimateTimeMs()) / 1000)
 	return &fedfencev1.ReportBackupResponse{}, nil
 }
 

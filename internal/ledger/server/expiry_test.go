@@ -1,0 +1,94 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestReadIsRepeatedOnlyIfAnActiveMandateHasExpired(t *testing.T) {
+	s, patient := startSingleReplica(t)
+	listReadTimes := func(expiryMs int64) (timesMs []int64) {
+		_, err := readMandates(t.Context(), s, func(nowMs int64) (int64, error) {
+			timesMs = append(timesMs, nowMs)
+			return expiryMs, nil
+		}, func(expiryMs int64) []int64 { return []int64{expiryMs} })
+		require.NoError(t, err)
+		return timesMs
+	}
+	require.Len(t, listReadTimes(time.Now().Add(time.Hour).UnixMilli()), 1)
+
+	// The committed time of an idle ledger lags as it does behind a slow disk.
+	expiryMs := time.Now().UnixMilli() + 2*consent.MaxClockOffsetMs
+	patient.c.waitUntil(func() bool { return consent.IsExpired(expiryMs, s.estimateTimeMs()) })
+	timesMs := listReadTimes(expiryMs)
+	require.True(t, consent.IsExpired(expiryMs, timesMs[len(timesMs)-1]))
+}
+
+func (c *testCluster) listAccesses(role pki.Role, request *fedfencev1.ListAccessesRequest) []*fedfencev1.Access {
+	request.Role = string(role)
+	return callWithRetries(c, rpc.NewSecurityServiceClient(c.httpClients[pki.RoleAuditor], c.getURL(0)).ListAccesses, request).GetAccesses()
+}
+
+func TestStoppedLedgerTimeHidesNoExpiryAndNoAccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	participant, other := c.addParticipant(), c.newPatient(protocol.Ed25519)
+	c.enrollPatients(other)
+	for _, stopNode := range c.stopFuncs {
+		stopNode()
+	}
+	// No two clocks agree, and each is past the mandate's expiry.
+	for index := range replicaCount {
+		config := c.LoadNode(t, c.Ledgers[index].Name)
+		config.ClockOffset = 2*time.Hour + time.Duration(index)*time.Minute
+		c.startNode(index, config)
+	}
+	newRequest := func(patient testPatient) *fedfencev1.GetAuditRequest {
+		return &fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: patient.id[:]}}
+	}
+	registrar := c.connectAs(pki.RoleRegistrar, 0)
+	callWithRetries(c, registrar.GetAudit, newRequest(other))
+	require.NotEmpty(t, c.listAccesses(pki.RoleRegistrar, &fedfencev1.ListAccessesRequest{FromMs: time.Now().Add(time.Hour).UnixMilli()}))
+
+	_, err := registrar.GetAudit(c.ctx, newRequest(participant))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	_, err = c.sendWrite(0, participant.signRevocation())
+	require.NoError(t, err)
+}
+
+func TestVersionReceiptWithoutAManifestHasAnAccessEntry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	receipts := rpc.NewReceiptServiceClient(c.httpClients[pki.RoleResearcher], c.getURL(0))
+	callWithRetries(c, receipts.GetVersionReceipt, &fedfencev1.GetVersionReceiptRequest{StudyId: 1})
+	require.NotEmpty(t, c.listAccesses(pki.RoleResearcher, &fedfencev1.ListAccessesRequest{Resource: protocol.ResourceReceipt}))
+}
+
+func TestAttemptThatOutlastsItsCodeReportsTheKeyOfAnEarlierAttempt(t *testing.T) {
+	s, patient := startSingleReplica(t)
+	service, key := enrollmentService{s}, patient.c.newPatient(protocol.Ed25519).key.PublicKey()
+	code := enrollmentCode{registrar: "registrar", patient: patient.id, expirySeconds: uint32(time.Now().Add(time.Hour).Unix())}
+	_, err := service.registerKey(t.Context(), code, 0, 2, key)
+	require.NoError(t, err)
+
+	// The second attempt read generation 1 before the first committed, and then finds the code expired.
+	code.expirySeconds = 1
+	code.mac = code.computeMAC(service.deriveCodeKey(code.registrar), 2)
+	patient.c.waitUntil(func() bool { return s.awaitNewEntry(t.Context()) == nil && s.ledger.GetKeyGeneration(patient.id) == 2 })
+	generation, err := service.registerKey(t.Context(), code, 0, 2, key)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, generation)
+	_, err = service.registerKey(t.Context(), code, 0, 2, patient.key.PublicKey())
+	require.ErrorContains(t, err, "used with another key")
+}
