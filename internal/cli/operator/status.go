@@ -53,6 +53,7 @@ type replicaRecord struct {
 	ClusterVersion    uint32           `json:"cluster_version"`
 	MaxClusterVersion uint32           `json:"max_cluster_version"`
 	isStalled         bool
+	isHealthy         bool
 	// status is nil if the replica did not answer.
 	status  *fedfencev1.ReplicaStatus
 	archive *fedfencev1.LogArchiveStatus
@@ -148,7 +149,8 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 	}
 	if status.GetServing() {
 		record.Detail = cmp.Or(record.Detail, command.UserText(confirmed.describeFault()), command.UserText(describeClock(status)))
-		record.Recovered = confirmed.checkHealth() == nil && !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
+		record.isHealthy = confirmed.checkHealth() == nil
+		record.Recovered = record.isHealthy && !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
 			return member.GetRaftId() == status.GetMember().GetRaftId() && (member.GetVoter() || protocol.IsGateway(server.Name))
 		})
 	}

@@ -91,7 +91,7 @@ func newPlacementRecord(description *protocol.Cluster, status *fedfencev1.GetClu
 	for _, site := range slices.Compact(slices.Sorted(maps.Values(sites))) {
 		remainingVoters := slices.DeleteFunc(slices.Clone(voters), func(voter *fedfencev1.Member) bool {
 			return sites[voter.GetName()] == site ||
-				!slices.ContainsFunc(replicas, func(r replicaRecord) bool { return string(r.Name) == voter.GetName() && r.status.GetServing() })
+				!slices.ContainsFunc(replicas, func(r replicaRecord) bool { return string(r.Name) == voter.GetName() && r.isHealthy })
 		})
 		record.Sites = append(record.Sites, siteRecord{
 			Name: command.UserText(site), Nodes: command.ConvertValues(expandSites([]string{site}, sites), convertText), KeepsMajority: 2*len(remainingVoters) > len(voters),
