@@ -138,7 +138,8 @@ func (p *Patient) commitPayload(ctx context.Context, payload protocol.Payload, o
 
 func (p *Patient) commitWrite(ctx context.Context, write *fedfencev1.SignedPayload, options []CallOption) (*fedfencev1.Receipt, error) {
 	call := p.newCall("Write")
-	call.IsConsentWrite = true
+	payload, _ := protocol.ParsePayload(write.GetPayload())
+	call.IsConsentWrite, call.IsRevocation = true, protocol.IsRevocation(payload)
 	response, err := callLedger(ctx, p.client, call, options, (*transport.Services).Write, &fedfencev1.WriteRequest{Write: write})
 	if IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED) {
 		p.validity.Store(nil)

@@ -32,7 +32,9 @@ func (c *Client) relayJSON(ctx context.Context, procedure string, body []byte, o
 	// The attempts of a consent write overlap.
 	var result atomic.Pointer[finalResponse]
 	isConsentWrite := procedure == fedfencev1connect.PatientServiceWriteProcedure
-	err = c.transport.RetryCall(ctx, transport.Call{Operation: procedure, IsConsentWrite: isConsentWrite, OnlyServer: onlyServer}, nil, func(attempt *transport.AttemptContext) error {
+	// A pooled connection carries the revocations of many patients, whichever write opens it.
+	call := transport.Call{Operation: procedure, IsConsentWrite: isConsentWrite, IsRevocation: isConsentWrite, OnlyServer: onlyServer}
+	err = c.transport.RetryCall(ctx, call, nil, func(attempt *transport.AttemptContext) error {
 		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.Server.Address+procedure, bytes.NewReader(body))
 		if err != nil {
 			return transport.MarkFinal(err)

@@ -1,6 +1,6 @@
 // Timeline prints the latencies in any of a run's history files by interval and by server, without checking them.
 //
-// Usage: timeline -start-time-ms T [-interval 10s] [-devices] HISTORY...
+// Usage: timeline -start-time-ms T [-interval 10s] [-devices] [-by-end] HISTORY...
 package main
 
 import (
@@ -29,17 +29,24 @@ type row struct {
 	failureCounts map[string]int
 }
 
-func (r *row) addRequest(request *history.Request) {
+// findAnswerTime returns history.Never if the request has no final answer.
+func findAnswerTime(request *history.Request) history.Time {
 	end := history.Never
 	for _, attempt := range request.Attempts {
-		switch attempt.Outcome {
-		case history.Accepted, history.Refused:
+		if attempt.Outcome == history.Accepted || attempt.Outcome == history.Refused {
 			end = min(end, attempt.Received)
-		case history.NoAnswer, history.Unavailable:
-			r.failureCounts[cmp.Or(attempt.Code, "no_answer")]++
-		case history.Canceled:
 		}
 	}
+	return end
+}
+
+func (r *row) addRequest(request *history.Request) {
+	for _, attempt := range request.Attempts {
+		if attempt.Outcome == history.NoAnswer || attempt.Outcome == history.Unavailable {
+			r.failureCounts[cmp.Or(attempt.Code, "no_answer")]++
+		}
+	}
+	end := findAnswerTime(request)
 	if end == history.Never {
 		end = request.Attempts[len(request.Attempts)-1].Received
 	}
@@ -81,6 +88,7 @@ func main() {
 	startTimeMs := flag.Int64("start-time-ms", 0, "time 0 of the run, in Unix milliseconds")
 	interval := flag.Duration("interval", 10*time.Second, "duration of a row, in whole seconds")
 	includesDevices := flag.Bool("devices", false, "also print check-ins and uploads")
+	groupsByEnd := flag.Bool("by-end", false, "put a request in the row of its final answer, and omit it without one")
 	flag.Parse()
 	if *startTimeMs <= 0 || *interval < time.Second {
 		log.Fatalf("-start-time-ms is %d and -interval is %v, expected above 0 and at least 1s", *startTimeMs, *interval)
@@ -97,7 +105,13 @@ func main() {
 			return
 		}
 		request := operation.GetRequest()
-		second := int(request.Scheduled.Sub(history.ConvertLedgerTime(*startTimeMs)).Truncate(*interval).Seconds())
+		rowTime := request.Scheduled
+		if *groupsByEnd {
+			if rowTime = findAnswerTime(request); rowTime == history.Never {
+				return
+			}
+		}
+		second := int(rowTime.Sub(history.ConvertLedgerTime(*startTimeMs)).Truncate(*interval).Seconds())
 		for _, key := range []rowKey{{operation: name, second: second}, {operation: name, server: request.Attempts[0].Server}} {
 			if rows[key] == nil {
 				rows[key] = &row{latency: report.NewDistribution(), lag: report.NewDistribution(), failureCounts: make(map[string]int)}

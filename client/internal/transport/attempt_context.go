@@ -29,6 +29,8 @@ type attemptLimits struct {
 	dialTimeout time.Duration
 	// waitsForMajority asks a replica without a majority to keep the request instead of refusing it.
 	waitsForMajority bool
+	// purposeALPN is protocol.RevocationALPN, protocol.ReadALPN or empty.
+	purposeALPN string
 	// isMajorityDown, if not nil, extends replyTimeout to handshakeTimeout while it is true.
 	isMajorityDown *atomic.Bool
 	// onSlow, if set, is called once after slowTimeout. It must not block.
@@ -50,6 +52,8 @@ type AttemptContext struct {
 	// wasDialed reports that the attempt had a TCP connection, and wasShed that the server closed it after a wait for the TLS handshake.
 	wasDialed, wasShed bool
 	Standby            StandbyOffer
+	// retryDelay is that of the replica's overload notice, or 0.
+	retryDelay time.Duration
 	// chain is that of the latest response's connection, or nil.
 	chain *TicketChain
 	// ResponseTime is when the latest response began.

@@ -51,6 +51,8 @@ type Call struct {
 	ExtraTimeout time.Duration
 	// IsConsentWrite keeps a slow attempt open while another replica is tried.
 	IsConsentWrite bool
+	// IsRevocation lets the call's handshakes pass the others at a busy replica.
+	IsRevocation bool
 	// RetryBudget, unless 0, ends the call after that many failures. A wait for an open round is not one.
 	RetryBudget int
 	// CongestionBudget, unless 0, ends the call after that many attempts that timed out or that a server shed.

@@ -59,6 +59,9 @@ type progressSocket struct {
 func (s *progressSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	if count > 0 {
+		if !s.hasInput {
+			s.attempt.retryDelay = protocol.ParseOverloadNotice(buffer[:count])
+		}
 		s.hasInput = true
 		s.attempt.recordRead()
 	}
@@ -134,6 +137,9 @@ func (t *Transport) runHandshake(c *connection, attempt *AttemptContext) error {
 	if config.ServerName == protocol.AggregatorServerName && !attempt.Link.IsPooled {
 		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.DeviceALPN)
 	}
+	if attempt.limits.purposeALPN != "" {
+		config.NextProtos = append(slices.Clip(config.NextProtos), attempt.limits.purposeALPN)
+	}
 	if attempt.limits.isDeclinable {
 		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.HedgeALPN)
 	}
@@ -152,6 +158,9 @@ func (t *Transport) runHandshake(c *connection, attempt *AttemptContext) error {
 		}
 		if len(attempt.Standby.Token) > 0 && isEndedByPeer(err) && (!attempt.Standby.IsRandom || !attempt.wasShed) {
 			return &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
+		}
+		if attempt.retryDelay > 0 {
+			return errOverloaded
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}

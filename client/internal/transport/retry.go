@@ -31,6 +31,7 @@ type attemptResult struct {
 	serverIndex                                            int
 	isRetryable, wasDialed, wasSlow, wasShed, hasDelivered bool
 	needsStatement                                         bool
+	retryDelay                                             time.Duration
 }
 
 // retryState is the progress of one call.
@@ -51,6 +52,7 @@ type retryState struct {
 	failureCount, timeoutCount int
 	congestionCount            int
 	serverErrors               []error
+	backoff                    overloadBackoff
 }
 
 // RetryCall runs send until it succeeds, fails with a final error, or ctx ends.
@@ -72,7 +74,7 @@ func (t *Transport) RetryCall(ctx context.Context, call Call, options []CallOpti
 // runAttempts also ends with an UnavailableError when a statement replaces the servers.
 func (r *retryState) runAttempts(ctx context.Context) (err error) {
 	known := r.transport.Directory.current.Load()
-	r.anchor = known.anchor
+	r.anchor, r.backoff.startTime = known.anchor, time.Now()
 	group := known.ledgers
 	if r.IsDeviceCall {
 		group = known.aggregators
@@ -107,7 +109,7 @@ func (r *retryState) runAttempts(ctx context.Context) (err error) {
 		if isOverdue || r.anchor.isReplaced() || r.isCongested() || r.attemptCount == r.MaxAttempts || (r.RetryBudget > 0 && r.failureCount == r.RetryBudget) {
 			return r.newUnavailableError(ctx)
 		}
-		_ = timeutil.Sleep(ctx, r.computeDelay(result.Attempt))
+		_ = timeutil.Sleep(ctx, max(r.computeDelay(result.Attempt), time.Until(r.backoff.retryTime)))
 	}
 	return r.newUnavailableError(ctx)
 }
@@ -153,6 +155,7 @@ func GrowTimeout(timeout time.Duration, expiryCount int) time.Duration {
 // runAttempt changes only atomic fields of r, so attempts may overlap.
 func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, limits attemptLimits) attemptResult {
 	target, now := r.servers[serverIndex], time.Now()
+	limits.purposeALPN = r.getPurposeALPN()
 	result := attemptResult{
 		Attempt:     Attempt{Operation: r.Operation, Server: target.Name, Number: r.earlierAttemptCount + number, StartTime: now, SendTime: now, Answered: true},
 		serverIndex: serverIndex,
@@ -181,7 +184,7 @@ func (r *retryState) sendAttempt(attempt *AttemptContext, result *attemptResult)
 	attempt.ReleaseResources()
 	result.needsStatement = attempt.isStatementOutdated
 	result.wasSlow, result.hasDelivered = attempt.isSlow, attempt.hasDelivered
-	result.wasDialed, result.wasShed = attempt.wasDialed, attempt.wasShed
+	result.wasDialed, result.wasShed, result.retryDelay = attempt.wasDialed, attempt.wasShed, attempt.retryDelay
 }
 
 func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
@@ -197,6 +200,7 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 		return
 	}
 	r.failureCount++
+	r.backoff.recordNotice(result.retryDelay)
 	if errors.Is(result.Err, errAttemptTimeout) {
 		r.timeoutCount++
 		r.congestionCount++

@@ -31,7 +31,7 @@ const (
 // openAttempts are the overlapping attempts of a consent write, at most one per replica.
 //
 // A write waits on open connections, which cost no traffic, and the replicas decide when to serve
-// them. It therefore needs no long delay between attempts. See journal/decisions/write-backlog.md.
+// them. Only a replica whose queue is full imposes a long delay between attempts. See journal/decisions/write-backlog.md.
 type openAttempts struct {
 	*retryState
 	startTime time.Time
@@ -52,6 +52,8 @@ type openAttempts struct {
 	// race is nil unless the write may hedge a handshake.
 	race     *handshakeRace
 	isHedged bool
+	// deferredTime is when an attempt starts that the backoff has delayed.
+	deferredTime <-chan time.Time
 }
 
 // runOverlappingAttempts starts another attempt whenever one fails or is slow.
@@ -121,6 +123,8 @@ func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGatew
 				o.confirmationDeadline = probeStartTime.Add(r.transport.getSlowLinkTimeout())
 				overdueTime = time.After(time.Until(o.confirmationDeadline))
 			}
+		case <-o.deferredTime:
+			o.startAttempt(ctx, hedgeLimits{})
 		case <-overdueTime:
 			o.startAttempt(ctx, hedgeLimits{})
 		case <-retryTime:
@@ -162,6 +166,10 @@ func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGatew
 // startAttempt does nothing if the call has ended, or if no replica or attempt is left.
 func (o *openAttempts) startAttempt(ctx context.Context, hedge hedgeLimits) {
 	if ctx.Err() != nil || (o.MaxAttempts > 0 && o.attemptCount == o.MaxAttempts) {
+		return
+	}
+	if delay := o.backoff.getDelay(o.rotation.countOpenAttempts() > 0); delay > 0 {
+		o.deferredTime = time.After(delay)
 		return
 	}
 	timeout := o.transport.getSlowLinkTimeout()

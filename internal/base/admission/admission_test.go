@@ -33,7 +33,7 @@ func TestCPUGateServesEachClassByItsWeight(t *testing.T) {
 			}
 		}
 		gate.admitBatch(totalWeight)
-		var counts [classCount]int
+		var counts [ClassCount]int
 		for range totalWeight {
 			counts[<-admitted]++
 		}
@@ -67,7 +67,7 @@ func TestCPUGateAdmitsEveryCaller(t *testing.T) {
 	require.NoError(t, err)
 	var callers sync.WaitGroup
 	for index := range 10_000 {
-		callers.Go(func() { assert.NoError(t, gate.AwaitTurn(ctx, Class(index)%classCount)) })
+		callers.Go(func() { assert.NoError(t, gate.AwaitTurn(ctx, Class(index)%ClassCount)) })
 	}
 	callers.Wait()
 }

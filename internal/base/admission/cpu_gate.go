@@ -22,12 +22,13 @@ const (
 	Read
 	// Bulk is a batch, an export or the transfer of a model.
 	Bulk
-	classCount
+	// ClassCount is the number of classes.
+	ClassCount
 )
 
-var classWeights = [classCount]int{Revocation: 32, ConsentWrite: 8, Read: 4, Bulk: 1}
+var classWeights = [ClassCount]int{Revocation: 32, ConsentWrite: 8, Read: 4, Bulk: 1}
 
-// GetWeight returns the share of the class among those that wait, for a core or for the Raft log.
+// GetWeight returns the share of the class among those that wait, for a handshake, a core or the Raft log.
 func (c Class) GetWeight() int { return classWeights[c] }
 
 // BatchSizePerCore is the number of requests made runnable at once, about 3 ms of
@@ -45,8 +46,8 @@ type CPUGate struct {
 	// At least one of the counts is 0.
 	freeCount, waiterCount int
 	// waiters holds channels of capacity 1, in the order of service.
-	waiters [classCount]list.List
-	credits [classCount]int
+	waiters  [ClassCount]list.List
+	rotation ClassRotation
 }
 
 // StartCPUGate returns a gate that admits requests until ctx ends.
@@ -111,26 +112,29 @@ func (g *CPUGate) admitBatch(turnCount int) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for g.freeCount = turnCount; g.waiterCount > 0 && g.freeCount > 0; g.freeCount-- {
-		waiters := &g.waiters[g.chooseClass()]
+		waiters := &g.waiters[g.rotation.ChooseClass(func(class Class) bool { return g.waiters[class].Len() > 0 })]
 		waiters.Remove(waiters.Front()).(chan struct{}) <- struct{}{}
 		g.waiterCount--
 	}
 	return g.waiterCount > 0
 }
 
-// chooseClass is a smooth weighted round robin over the classes that have waiters.
-func (g *CPUGate) chooseClass() Class {
-	chosen, totalWeight := classCount, 0
-	for class := range classCount {
-		if g.waiters[class].Len() == 0 {
+// ClassRotation is a smooth weighted round robin. The zero value is ready for use.
+type ClassRotation struct{ credits [ClassCount]int }
+
+// ChooseClass returns the class to serve next. hasWaiters must be true for at least one.
+func (r *ClassRotation) ChooseClass(hasWaiters func(Class) bool) Class {
+	chosen, totalWeight := ClassCount, 0
+	for class := range ClassCount {
+		if !hasWaiters(class) {
 			continue
 		}
-		g.credits[class] += classWeights[class]
+		r.credits[class] += classWeights[class]
 		totalWeight += classWeights[class]
-		if chosen == classCount || g.credits[class] > g.credits[chosen] {
+		if chosen == ClassCount || r.credits[class] > r.credits[chosen] {
 			chosen = class
 		}
 	}
-	g.credits[chosen] -= totalWeight
+	r.credits[chosen] -= totalWeight
 	return chosen
 }

@@ -12,6 +12,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 )
 
 // Session serves one connection. It returns nil when a Read returned ErrIdle,
@@ -45,13 +47,17 @@ type Config struct {
 }
 
 // Interactive configures a port that serves input at once, and that some clients must reach however many others wait.
-// It accepts connections even without a free slot or core. They are then pending, and the newest is served first.
+// It accepts connections even without a free slot or core. They are then pending, and the newest of a class is served first.
 type Interactive struct {
 	// MaxPendingCount is the number of pending connections above which the oldest is closed.
 	MaxPendingCount int
 	// ClaimsPriority reports whether a connection that begins with firstBytes may pass the other pending
 	// ones, and use a reserve of slots. Anyone can send such bytes, so the session must call SetRank.
 	ClaimsPriority func(firstBytes []byte) bool
+	// GetClass, if not nil, returns the class of any other pending connection. The classes share the queue and the new sessions by their weights.
+	GetClass func(firstBytes []byte) admission.Class
+	// FormatRefusal, if not nil, returns the last bytes of a connection that a full queue closes. They ask its client to wait for retryDelay.
+	FormatRefusal func(retryDelay time.Duration) []byte
 	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions share. While it
 	// is high, connections without priority stay pending and start at a reduced rate. It must not block.
 	GetQueueDelay func() time.Duration

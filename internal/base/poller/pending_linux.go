@@ -2,7 +2,6 @@ package poller
 
 import (
 	"errors"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -29,14 +28,17 @@ const (
 	pendingPollInterval = 5 * time.Millisecond
 	// Claimants may exceed Config.MaxConnectionCount by one in reserveDivisor.
 	reserveDivisor = 10
+	// Refused clients return at least at minRetriesPerSecond. While every session waits on an uncongested link, as for a majority,
+	// idleRetriesPerCore per second apply: the later service rate is unknown, and those refusals take a tenth of a core.
+	minRetriesPerSecond = 25
+	idleRetriesPerCore  = 2000
 )
 
 var errUnfoundedClaim = errors.New("connection claimed a priority that its rank does not have")
 
 // pendingQueue holds the accepted connections that have no session yet. Each costs only its descriptor.
 type pendingQueue struct {
-	// ordinary is oldest first.
-	ordinary []pendingConnection
+	ordinary ordinaryQueue
 	// The connections for which Interactive.ClaimsPriority is true are in verifiedClaims if their source is in verifiedSources.
 	verifiedClaims, otherClaims claimQueue
 	verifiedSources             verifiedSources
@@ -58,7 +60,7 @@ type pendingConnection struct {
 }
 
 func (q *pendingQueue) countConnections() int {
-	return len(q.ordinary) + q.verifiedClaims.count + q.otherClaims.count
+	return q.ordinary.countConnections() + q.verifiedClaims.count + q.otherClaims.count
 }
 
 func (q *pendingQueue) isEmpty() bool { return q.countConnections() == 0 }
@@ -66,7 +68,7 @@ func (q *pendingQueue) isEmpty() bool { return q.countConnections() == 0 }
 // shedsOrdinaryConnections reports whether the pending queue is full, and ordinary is its longest part.
 func (l *loop) shedsOrdinaryConnections() bool {
 	q := &l.pending
-	return q.countConnections() >= l.config.Interactive.MaxPendingCount && len(q.ordinary) >= max(q.verifiedClaims.count, q.otherClaims.count)
+	return q.countConnections() >= l.config.Interactive.MaxPendingCount && q.ordinary.countConnections() >= max(q.verifiedClaims.count, q.otherClaims.count)
 }
 
 // getPollTimeout takes whether the last batch was full. No event announces pending connections.
@@ -102,7 +104,7 @@ func (l *loop) admitConnections(limit int) int {
 	l.limitBacklog()
 	ordinaryLimit -= count
 	count += l.admitClaimants((limit - count + 1) / 2)
-	ordinaryCount := l.admitNewest(min(limit-count, ordinaryLimit))
+	ordinaryCount := l.admitOrdinary(min(limit-count, ordinaryLimit))
 	q.pacer.TakeTokens(ordinaryCount)
 	count += ordinaryCount
 	count += l.admitClaimants(limit - count)
@@ -118,11 +120,9 @@ func (l *loop) acceptPendingConnections(limit, ordinaryLimit int) (count int) {
 	for acceptCount := 0; acceptCount < maxAcceptsPerSession*limit && q.hasBacklog; acceptCount++ {
 		switch {
 		case l.shedsOrdinaryConnections():
-			if acceptCount >= acceptsPerSession*limit || now.Sub(q.ordinary[0].acceptTime) < minPendingTime {
+			if acceptCount >= acceptsPerSession*limit || !l.refuseOldest(now) {
 				return count
 			}
-			closeDescriptor(q.ordinary[0].descriptor)
-			q.ordinary = q.ordinary[1:]
 		case q.countConnections() < l.config.Interactive.MaxPendingCount:
 		case q.verifiedClaims.count > q.otherClaims.count:
 			q.verifiedClaims.closeExcessClaim()
@@ -137,27 +137,56 @@ func (l *loop) acceptPendingConnections(limit, ordinaryLimit int) (count int) {
 		case q.isEmpty() && !q.isLagging && count < min(limit, ordinaryLimit) && l.getFreeSlotCount() > 0:
 			l.addConnection(descriptor, false)
 			count++
-		case l.config.Interactive.ClaimsPriority(peekBytes(descriptor, q.firstBytes[:])):
-			claims, source := &q.otherClaims, readSource(descriptor)
-			if q.verifiedSources.hasSource(source) {
-				claims = &q.verifiedClaims
-			}
-			claims.addClaim(source, pendingConnection{descriptor, now})
 		default:
-			q.ordinary = append(q.ordinary, pendingConnection{descriptor, now})
+			l.queueConnection(pendingConnection{descriptor, now})
 		}
 	}
 	return count
 }
 
+func (l *loop) queueConnection(connection pendingConnection) {
+	q, config := &l.pending, l.config.Interactive
+	switch firstBytes := peekBytes(connection.descriptor, q.firstBytes[:]); {
+	case config.ClaimsPriority(firstBytes):
+		claims, source := &q.otherClaims, readSource(connection.descriptor)
+		if q.verifiedSources.hasSource(source) {
+			claims = &q.verifiedClaims
+		}
+		claims.addClaim(source, connection)
+	case config.GetClass != nil:
+		q.ordinary.addConnection(config.GetClass(firstBytes), connection)
+	default:
+		q.ordinary.addConnection(admission.ConsentWrite, connection)
+	}
+}
+
+// refuseOldest closes one ordinary connection, and tells its client when to return. It returns false if all are younger than minPendingTime.
+func (l *loop) refuseOldest(now time.Time) bool {
+	q := &l.pending
+	class := q.ordinary.findExcessClass(now.Add(-minPendingTime))
+	if class == nil {
+		return false
+	}
+	descriptor := class.connections[0].descriptor
+	class.connections = class.connections[1:]
+	if formatRefusal := l.config.Interactive.FormatRefusal; formatRefusal != nil && !netconn.ReadTCPState(descriptor).IsClosed {
+		minPerSecond := minRetriesPerSecond
+		if l.getFreeSlotCount() <= 0 && !q.pacer.IsCongested() {
+			minPerSecond = idleRetriesPerCore * l.coreCount
+		}
+		sendRefusal(descriptor, formatRefusal(class.retries.ScheduleRetry(now, float64(minPerSecond))), q.firstBytes[:])
+	}
+	closeDescriptor(descriptor)
+	return true
+}
+
 // limitBacklog keeps the listen queue short. A long one would delay claimants too, and a full one would drop them.
 // Anyone can mark requests to pass the filter, so it applies only while ordinary connections are in excess.
+// A congested link does not enable it: a client repeats a dropped request every second, and learns no retry delay from it.
 func (l *loop) limitBacklog() {
 	q := &l.pending
-	isBacklogLong := q.hasBacklog && l.shedsOrdinaryConnections() && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount)
-	// A client whose pending connection is closed opens another, which costs a congested link eight times as much as a dropped request.
-	isQueueFull := q.pacer.IsCongested() && len(q.ordinary) >= l.config.Interactive.MaxPendingCount
-	if mustDrop := isBacklogLong || isQueueFull; mustDrop != q.dropsRequests {
+	mustDrop := q.hasBacklog && l.shedsOrdinaryConnections() && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount)
+	if mustDrop != q.dropsRequests {
 		q.dropsRequests = mustDrop
 		_ = netconn.DropOrdinaryRequests(l.listener, mustDrop) // Without the filter, the queue fills.
 	}
@@ -168,19 +197,13 @@ func peekBytes(descriptor int, buffer []byte) []byte {
 	return buffer[:max(int(count), 0)]
 }
 
-// admitNewest starts at most limit ordinary sessions. The newest client is the least likely to have tried another server too.
-func (l *loop) admitNewest(limit int) (count int) {
-	q := &l.pending
-	endIndex := len(q.ordinary)
-	if q.isLagging {
-		endIndex, _ = slices.BinarySearchFunc(q.ordinary, time.Now().Add(-maxLagDelay), func(c pendingConnection, t time.Time) int { return c.acceptTime.Compare(t) })
+// admitOrdinary starts at most limit sessions.
+func (l *loop) admitOrdinary(limit int) int {
+	maxAcceptTime := time.Now()
+	if l.pending.isLagging {
+		maxAcceptTime = maxAcceptTime.Add(-maxLagDelay)
 	}
-	index := endIndex
-	for limit = min(limit, l.getFreeSlotCount()); count < limit && index > 0; index-- {
-		count += l.admitIfOpen(q.ordinary[index-1].descriptor, false)
-	}
-	q.ordinary = slices.Delete(q.ordinary, index, endIndex)
-	return count
+	return l.pending.ordinary.admitNewest(min(limit, l.getFreeSlotCount()), maxAcceptTime, func(descriptor int) int { return l.admitIfOpen(descriptor, false) })
 }
 
 // admitClaimants starts at most limit sessions. Verified sources get half of them if others wait too, and the last quarter of the reserve.
@@ -208,30 +231,8 @@ func (l *loop) admitIfOpen(descriptor int, isClaimant bool) int {
 	return 1
 }
 
-// closeAbandonedConnections frees the descriptors of clients that have left, usually after another server's answer.
-func (q *pendingQueue) closeAbandonedConnections() {
-	polled := make([]unix.PollFd, len(q.ordinary))
-	for i, c := range q.ordinary {
-		polled[i] = unix.PollFd{Fd: int32(c.descriptor), Events: unix.POLLRDHUP}
-	}
-	if count, _ := unix.Poll(polled, 0); count <= 0 {
-		return
-	}
-	remaining := q.ordinary[:0]
-	for i, c := range q.ordinary {
-		if polled[i].Revents == 0 {
-			remaining = append(remaining, c)
-		} else {
-			closeDescriptor(c.descriptor)
-		}
-	}
-	q.ordinary = remaining
-}
-
 func (q *pendingQueue) closeConnections() {
-	for _, c := range q.ordinary {
-		closeDescriptor(c.descriptor)
-	}
+	q.ordinary.closeConnections()
 	for _, claims := range []*claimQueue{&q.verifiedClaims, &q.otherClaims} {
 		for claims.count > 0 {
 			closeDescriptor(claims.takeClaim())

@@ -42,7 +42,8 @@ func TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty(t *testing.T) {
 
 			descriptor, errno := l.acceptDescriptor()
 			require.Zero(t, errno)
-			l.pending.ordinary, l.config.Interactive.MaxPendingCount = []pendingConnection{{descriptor, time.Now()}}, 1
+			l.queueConnection(pendingConnection{descriptor, time.Now()})
+			l.config.Interactive.MaxPendingCount = 1
 			l.admitConnections(0)
 			require.Error(t, dial(net.Dialer{Timeout: 200 * time.Millisecond}))
 			require.NoError(t, dial(net.Dialer{Timeout: time.Minute, Control: netconn.MarkPriority}))
@@ -86,7 +87,7 @@ func TestFullPendingQueueClosesTheOldestAndServesTheNewest(t *testing.T) {
 	}
 }
 
-func TestCongestedLinkKeepsAFullPendingQueueAndFreesAbandonedConnections(t *testing.T) {
+func TestCongestedLinkKeepsConnectionsPendingAndFreesAbandonedOnes(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -102,16 +103,15 @@ func TestCongestedLinkKeepsAFullPendingQueueAndFreesAbandonedConnections(t *test
 	dialAndSendByte(t, address)
 	require.Eventually(t, func() bool {
 		l.pending.hasBacklog = true
-		return l.admitConnections(10) == 0 && l.pending.dropsRequests
+		return l.admitConnections(10) == 0 && l.pending.countConnections() == 2
 	}, time.Minute, time.Millisecond)
-	require.Len(t, l.pending.ordinary, 2)
+	require.False(t, l.pending.dropsRequests, "only an accepted connection can get a retry delay")
 
 	require.NoError(t, first.Close())
 	require.Eventually(t, func() bool {
-		l.pending.closeAbandonedConnections()
-		return l.admitConnections(10) == 0 && !l.pending.dropsRequests
+		l.pending.ordinary.closeAbandonedConnections()
+		return l.admitConnections(10) == 0 && l.pending.countConnections() == 1
 	}, time.Minute, time.Millisecond)
-	require.Len(t, l.pending.ordinary, 1)
 }
 
 func TestLaggingServerDefersOrdinaryConnections(t *testing.T) {

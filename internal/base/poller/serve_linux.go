@@ -198,8 +198,8 @@ func (l *loop) finishInterval(age time.Duration) {
 		l.sweptAt = age
 		l.sweepConnections()
 	}
-	if l.config.Interactive != nil && len(l.pending.ordinary) >= l.config.Interactive.MaxPendingCount {
-		l.pending.closeAbandonedConnections()
+	if l.config.Interactive != nil && l.pending.countConnections() >= l.config.Interactive.MaxPendingCount*7/8 {
+		l.pending.ordinary.closeAbandonedConnections()
 	}
 	if l.missingSlotCount > 0 {
 		l.evictConnections(l.missingSlotCount)
@@ -208,9 +208,7 @@ func (l *loop) finishInterval(age time.Duration) {
 	load := l.meter.finishInterval()
 	load.Interval, load.CoreCount, l.reportedAt = age-l.reportedAt, l.coreCount, age
 	load.OpenCount, load.HandshakeCount = int(l.openCount.Load()), int(l.handshakeCount.Load())
-	if len(l.pending.ordinary) > 0 {
-		load.StartDelay = max(load.StartDelay, time.Since(l.pending.ordinary[0].acceptTime))
-	}
+	load.StartDelay = max(load.StartDelay, l.pending.ordinary.getLongestWait())
 	if l.config.ReportLoad != nil {
 		l.config.ReportLoad(load)
 	}

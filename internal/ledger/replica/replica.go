@@ -24,6 +24,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
@@ -94,6 +95,8 @@ type Replica struct {
 	ledger    *statemachine.Ledger
 	transport *transport.Transport
 	metrics   *metrics
+
+	transferPacer admission.TransferPacer
 
 	knownMembers knownMembers
 
@@ -180,6 +183,7 @@ func Start(config Config) (*Replica, error) {
 	r.knownMembers.isDamaged = isKnownDamaged
 	r.knownMembers.voterNames.Store(&known.VoterNames)
 	r.archiveProgress.Store(&archiveProgress{superseded: make(chan struct{})})
+	r.transferPacer.GetQueueDelay = r.GetLinkDelay
 	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
 	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
@@ -273,6 +277,9 @@ func (r *Replica) GetLinkDelay() time.Duration {
 	}
 	return r.GetQueueDelay()
 }
+
+// GetTransferPacer returns the pacer that all bulk transfers of this replica share.
+func (r *Replica) GetTransferPacer() *admission.TransferPacer { return &r.transferPacer }
 
 // GetApplyLag returns how long the oldest committed entry has waited to be applied, or 0 if there is none. It does not block.
 func (r *Replica) GetApplyLag() time.Duration {

@@ -197,7 +197,7 @@ func (r *Replica) pollModels() error {
 func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 	start := time.Now()
 	err := r.transport.SendSnapshot(task.Address, func(stream io.ReadWriter) error {
-		return r.storage.SendSnapshot(r.lifetime, task, stream, stream)
+		return r.storage.SendSnapshot(r.lifetime, task, r.transferPacer.WrapWriter(stream), stream)
 	})
 	if err == nil {
 		r.metrics.sentSnapshots.Inc()

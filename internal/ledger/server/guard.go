@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
@@ -74,9 +75,14 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	r = r.WithContext(ctx)
+	writer := &guardedWriter{ResponseWriter: w, server: g.server, call: call, transfer: httpserver.GetCall(ctx)}
+	// A round waits for an aggregator's transfer, and an anonymous caller's handshake is paced already.
+	if writer.isBulk = p.Lane.Class == admission.Bulk && role != "" && role != pki.RoleAggregator; writer.isBulk && r.ContentLength > limits.SmallRequestBytes {
+		r.Body = g.server.replica.GetTransferPacer().WrapReader(r.Body)
+	}
 	// The slack lets Connect report the exact limit for a message just above it.
 	r.Body = http.MaxBytesReader(w, call.WrapBody(r), int64(p.MaxRequestBytes)+1024)
-	g.next.ServeHTTP(&guardedWriter{w, g.server, call, httpserver.GetCall(ctx)}, r)
+	g.next.ServeHTTP(writer, r)
 	return nil
 }
 
@@ -86,6 +92,8 @@ type guardedWriter struct {
 	server   *server
 	call     *limits.Call
 	transfer *httpserver.Call
+	// isBulk makes large messages yield a congested link to consent writes.
+	isBulk bool
 }
 
 func (w *guardedWriter) Write(data []byte) (int, error) {
@@ -98,6 +106,9 @@ func (w *guardedWriter) Write(data []byte) (int, error) {
 	if w.call.ReleaseSlot(); w.call.Response != nil {
 		w.call.Lease.BeginTransfer(w.transfer.EvictCall)
 		defer w.call.Lease.EndTransfer()
+	}
+	if w.isBulk && len(data) > limits.SmallRequestBytes {
+		return w.server.replica.GetTransferPacer().WrapWriter(w.ResponseWriter).Write(data)
 	}
 	return w.ResponseWriter.Write(data)
 }

@@ -153,16 +153,30 @@ func (s *Server) ServeListener(listener net.Listener) error {
 		go func() { _ = server.Serve(server.listener) }() // It ends with ErrServerClosed.
 	}
 	pendingCount := max(1, s.config.MaxConnectionCount/pendingDivisor)
+	interactive := &poller.Interactive{
+		MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay, IsLagging: s.config.IsLagging, HasBacklog: s.config.HasBacklog,
+		ClaimsPriority: func(clientHello []byte) bool {
+			return s.config.TLS != nil && (bytes.Contains(clientHello, []byte(protocol.CredentialALPN)) || bytes.Contains(clientHello, []byte(protocol.ProbeALPN)))
+		},
+	}
+	if s.config.TLS != nil {
+		interactive.GetClass, interactive.FormatRefusal = classifyHandshake, protocol.FormatOverloadNotice
+	}
 	return poller.ServeListener(s.lifetime, tcp, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,
-		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout, ReportLoad: s.config.ReportLoad,
-		Interactive: &poller.Interactive{
-			MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay, IsLagging: s.config.IsLagging, HasBacklog: s.config.HasBacklog,
-			ClaimsPriority: func(clientHello []byte) bool {
-				return s.config.TLS != nil && (bytes.Contains(clientHello, []byte(protocol.CredentialALPN)) || bytes.Contains(clientHello, []byte(protocol.ProbeALPN)))
-			},
-		},
+		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout, ReportLoad: s.config.ReportLoad, Interactive: interactive,
 	})
+}
+
+// classifyHandshake ranks a client that names no purpose above reads, because it may be an earlier library's revocation.
+func classifyHandshake(clientHello []byte) admission.Class {
+	switch {
+	case bytes.Contains(clientHello, []byte(protocol.RevocationALPN)):
+		return admission.Revocation
+	case bytes.Contains(clientHello, []byte(protocol.ReadALPN)):
+		return admission.Read
+	}
+	return admission.ConsentWrite
 }
 
 // Shutdown lets responses reach their sockets for at most timeout, and then closes the listener and every connection.

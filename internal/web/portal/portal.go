@@ -44,6 +44,7 @@ func New(cluster *protocol.Cluster, serverListPath string) (*Portal, error) {
 	for _, target := range []*relayClass{&p.lister, &p.reader, &p.writer} {
 		target.responseMemory = admission.NewBudget(maxBufferedBytes)
 		target.requestLimit = web.NewClientLimit(ownCallCount, sharedRequestCount)
+		target.retries = new(retrySchedule)
 		target.callLimit = web.NewClientLimit(ownCallCount, sharedCallCount)
 		if target.Client, err = client.New(cluster, options); err != nil {
 			return nil, err

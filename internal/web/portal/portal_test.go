@@ -143,3 +143,16 @@ func TestHealthCheckDialsEveryServerWithinOneSecond(t *testing.T) {
 		require.Len(t, dialedAddresses, len(description.Ledgers)+len(description.Gateways))
 	})
 }
+
+func TestRefusedPagesReturnAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var schedule retrySchedule
+		countsByDelay := map[string]int{}
+		for range 3*minRetriesPerSecond - 1 {
+			recorder := httptest.NewRecorder()
+			schedule.refuseRequest(recorder, "")
+			countsByDelay[recorder.Header().Get("Retry-After")]++
+		}
+		require.Equal(t, map[string]int{"1": minRetriesPerSecond - 1, "2": minRetriesPerSecond, "3": minRetriesPerSecond}, countsByDelay)
+	})
+}

@@ -42,6 +42,7 @@ type relayClass struct {
 	responseMemory *admission.Budget
 	// requestLimit bounds the requests in progress, and callLimit those of them that the ledger has.
 	requestLimit, callLimit *web.ClientLimit
+	retries                 *retrySchedule
 }
 
 var relayedProcedures = []string{
@@ -70,7 +71,7 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 	}
 	releaseSlot := exchange.requestLimit.TryAcquireSlot(request.RemoteAddr)
 	if releaseSlot == nil {
-		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "this address has too many requests in progress: retry later")
+		exchange.retries.refuseRequest(writer, "this address has too many requests in progress: retry later")
 		return
 	}
 	defer releaseSlot()
@@ -85,9 +86,10 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 	if err != nil {
 		// err names the replicas' addresses, which the public need not learn here.
 		slog.Debug("relay failed", "error", err)
-		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "no ledger majority answered before the timeout, and the outcome of a write is unknown")
+		exchange.retries.refuseRequest(writer, "no ledger majority answered before the timeout, and the outcome of a write is unknown")
 		return
 	}
+	exchange.retries.recordAnswer()
 	if procedure == rpc.ReceiptServiceGetReceiptProcedure && statusCode == http.StatusOK {
 		response = addCosigning(exchange.Client, body, response)
 	}

@@ -16,6 +16,7 @@ from fedfence.encoding import JsonObject, decode_base64, get_integer, read_proto
 from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.expiry import NO_CHECK_TIME_FLAG
 from fedfence.files import FilePath, read_json_file
+from fedfence.overload import get_purpose_alpn
 from fedfence.revoked_nodes import RevokedNodes
 from fedfence.scope import Scope
 from fedfence.server_list import ServerDirectory
@@ -193,8 +194,10 @@ class Client:
         An exception of `check_cancellation` ends the retries of a read.
         """
         path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
+        purpose_alpn = get_purpose_alpn(procedure, request)
 
         def send_request(connection: Connection) -> JsonObject:
+            connection.purpose_alpn = purpose_alpn
             headers = {"Content-Type": "application/json", "Connection": "close", "Fedfence-Terms-Format": "2"}
             status, response_body = connection.post_request(path, body, headers)
             try:

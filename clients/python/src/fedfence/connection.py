@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 
+from fedfence.overload import read_retry_delay
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
 
 _MAX_RESPONSE_SIZE = 65 << 20
@@ -45,14 +46,16 @@ class Link:
     _alpn_lock: threading.Lock = field(default_factory=threading.Lock)
 
     def wrap_socket(
-        self, tcp_socket: socket.socket, standby_token: bytes, *, is_declinable: bool = False
+        self, tcp_socket: socket.socket, standby_token: bytes, *, is_declinable: bool = False, purpose_alpn: str = ""
     ) -> ssl.SSLSocket:
         """Return a TLS socket before its handshake. It copies the context's ALPN names when it is created."""
         with self._alpn_lock:
             credential_names = [_CREDENTIAL_ALPN] if self.has_credential else []
             standby_names = [f"standby/{standby_token.hex()}"] if standby_token else []
             hedge_names = ["fedfence-hedge"] if is_declinable else []
-            self.tls_context.set_alpn_protocols(["http/1.1", *credential_names, *standby_names, *hedge_names])
+            purpose_names = [purpose_alpn] if purpose_alpn else []
+            extra_names = [*credential_names, *purpose_names, *standby_names, *hedge_names]
+            self.tls_context.set_alpn_protocols(["http/1.1", *extra_names])
             return self.tls_context.wrap_socket(
                 tcp_socket,
                 server_hostname=f"{self.role}.fedfence.internal",
@@ -99,6 +102,10 @@ class Connection(http.client.HTTPConnection):
         self.confirm_handshake: Callable[[Connection], None] = lambda _: None
         # The server may end the handshake of a hedge that exceeds its budget.
         self.is_declinable = False
+        # REVOCATION_ALPN, READ_ALPN or empty.
+        self.purpose_alpn = ""
+        # That of the replica's overload notice, or 0.
+        self.retry_delay_seconds = 0.0
         self.link = link
         self._revoked_count = 0
         self.was_dialed = self.was_shed = self._is_aborted = False
@@ -114,10 +121,13 @@ class Connection(http.client.HTTPConnection):
         self.sock.settimeout(self._compute_timeout(0, self.handshake_timeout_seconds))
         standby_token, self.standby_token = self.standby_token, b""
         try:
-            self.sock = link.wrap_socket(self.sock, standby_token, is_declinable=self.is_declinable)
+            self.sock = link.wrap_socket(
+                self.sock, standby_token, is_declinable=self.is_declinable, purpose_alpn=self.purpose_alpn
+            )
             self.sock.do_handshake()
             link.directory.check_peer(self.sock, link.role)
         except OSError as error:
+            self.retry_delay_seconds = read_retry_delay(self.sock, error)
             self.close()
             self.needs_statement = isinstance(error, ssl.SSLCertVerificationError)
             # An overloaded server closes connections that have waited.

@@ -26,6 +26,8 @@ _NAMED_REVOCATION_TAG = "fedfence/revocation/2"
 _DEVICE_LINK_TAG = "fedfence/device-link/1"
 _DEVICE_REMOVAL_TAG = "fedfence/device-removal/1"
 _DEVICE_REVOCATION_TAG = "fedfence/device-revocation/1"
+# The payloads with these tags can only end consent.
+REVOCATION_TAGS = (_REVOCATION_TAG, _NAMED_REVOCATION_TAG, _DEVICE_REVOCATION_TAG, _DEVICE_REMOVAL_TAG)
 _KEY_AUTHORIZATION_TAG = "fedfence/key-authorization/2"
 _PERMANENT_KEY_AUTHORIZATION_TAG = "fedfence/key-authorization/1"
 _AUDIT_REQUEST_TAG = "fedfence/audit-request/1"

@@ -18,6 +18,7 @@ from fedfence.connection import Connection, Link
 from fedfence.errors import UnavailableError
 from fedfence.gateway_probe import GatewayProbes
 from fedfence.hedge import HandshakeRace
+from fedfence.overload import OverloadBackoff
 from fedfence.rotation import WriteRotation
 from fedfence.server_list import Server
 from fedfence.sites import SiteChoice, leave_first_site
@@ -134,6 +135,7 @@ class ServerGroup:
         errors: dict[Server, str] = {}
         unreachable: set[Server] = set()
         failure_count = timeout_count = congestion_count = 0
+        backoff = OverloadBackoff()
         servers = self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
         for server in itertools.cycle(servers):
             check_cancellation()
@@ -150,6 +152,8 @@ class ServerGroup:
                 return result
             except _RETRYABLE_ERRORS as error:
                 retry_time = self._record_failure(server, error, errors, failure_count)
+                backoff.record_notice(connection.retry_delay_seconds)
+                retry_time = max(retry_time, backoff.get_attempt_time(has_open_attempt=False))
                 if not retry_budget.is_discovery:
                     self._record_unreachable(connection, error, unreachable, servers)
                 timeout_count += isinstance(error, TimeoutError)
@@ -198,7 +202,7 @@ class ServerGroup:
         first_time, timeout_count, dialed_timeout_count, was_refused = time.monotonic(), 0, 0, False
         overdue_seconds = _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
-        race, attempt_count = HandshakeRace(self._attempt_timeout_seconds), 0
+        race, backoff, attempt_count = HandshakeRace(self._attempt_timeout_seconds), OverloadBackoff(), 0
         probes = GatewayProbes(slow_seconds, overdue_seconds, self._attempt_timeout_seconds)
         try:
             while (now := time.monotonic()) < deadline and self._link is link:
@@ -208,6 +212,7 @@ class ServerGroup:
                 elif len(attempts) > 1 and attempts == race.connections:
                     # A hedge is an early second attempt, and does not advance the third.
                     start_time = max(start_time, first_time + 2 * slow_seconds)
+                start_time = max(start_time, backoff.get_attempt_time(has_open_attempt=bool(attempts)))
                 probe_time = (
                     probes.next_time if rotation.has_many_gateways and rotation.open_gateway_count else math.inf
                 )
@@ -252,6 +257,7 @@ class ServerGroup:
                 rotation.return_server(connection.server)
                 if race.has_lost(connection):
                     continue
+                backoff.record_notice(connection.retry_delay_seconds)
                 self._record_unreachable(connection, result, unreachable, servers)
                 timeout_count += isinstance(result, TimeoutError)
                 dialed_timeout_count += isinstance(result, TimeoutError) and connection.was_dialed

@@ -56,6 +56,9 @@ func (b *batching) hasProposals() bool {
 }
 
 func (c *Core) queueProposal(request leaderRequest) {
+	if c.mergeCopy(request) {
+		return
+	}
 	b := &c.leadership.batching
 	if b.hasProposals() || len(b.batches) > 0 {
 		b.concurrentUntil = c.now + concurrencyTimeout
@@ -135,7 +138,7 @@ func (c *Core) answerBatch(index uint64, results []*v1.Result) {
 	b.appliedCount += uint64(len(applied.requests))
 	for _, request := range applied.requests {
 		count := len(request.GetProposal().GetCommands())
-		c.sendResponse(request, &peerv1.Response{Results: results[:count:count]})
+		c.answerProposal(request, results[:count:count])
 		results = results[count:]
 	}
 }

@@ -29,6 +29,8 @@ type leadership struct {
 	// Requests that have no response yet, so that a repeated one is ignored.
 	active      map[requestKey]bool
 	activeBytes int
+	// queuedWrites is indexed by getWriteKey.
+	queuedWrites map[string]*queuedWrite
 	// senders is indexed by boot ID.
 	senders map[uint64]*senderHistory
 
@@ -87,6 +89,7 @@ func (c *Core) updateLeadership() {
 			startedAt:      c.now,
 			senders:        map[uint64]*senderHistory{},
 			active:         map[requestKey]bool{},
+			queuedWrites:   map[string]*queuedWrite{},
 			acknowledged:   map[uint64]acknowledgement{},
 			transferCounts: map[uint64]int{},
 		}

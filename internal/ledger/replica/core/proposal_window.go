@@ -9,11 +9,12 @@ import (
 const (
 	// maxWindowCost is about twice the leader's maxUnappliedCost, so that one replica can keep it busy.
 	maxWindowCost = 2048
-	// maxTotalWindowCost is divided among the members. A queue at the leader that outlasted
-	// the clients' delay before a second attempt would commit every write twice.
+	// maxTotalWindowCost is divided among the members, so that the leader's queue does not grow with their number.
 	maxTotalWindowCost = 3 * maxWindowCost
 	// backlogStallTimeout without an answer means that the proposals wait for a majority, and not for cores.
 	backlogStallTimeout = time.Second
+	// A commit latency above minBacklogLatency is not due to distance or to a slow disk, which need many proposals in progress.
+	minBacklogLatency = 2 * time.Second
 )
 
 // proposalWindow bounds the proposals of one class that this replica has sent and the leader has not
@@ -26,6 +27,8 @@ type proposalWindow struct {
 	// The highest ID that the leader has answered, and the time of its last answer.
 	answeredID uint64
 	answeredAt time.Duration
+	// answerLatency is the time for which the last answered proposal was in the window.
+	answerLatency time.Duration
 }
 
 // fillWindows sends the waiting proposals for which there is room.
@@ -46,14 +49,14 @@ func (c *Core) fillWindows() {
 }
 
 // CountBacklog returns the number of proposals that further handshakes would only delay, or 0 while the leader answers none.
-// A voter counts all, because its cores are on the path of every commit. A gateway counts those that wait for a window:
-// at a higher commit latency it needs more within it for the same throughput. See journal/bugs/overdue-writes-flood-voters.md.
+// Those are the proposals that wait for a window: a higher commit latency needs more within it for the same throughput. A voter, whose
+// cores are on the path of every commit, also counts a window that drains as after an outage. See journal/decisions/bounded-retries.md.
 func (c *Core) CountBacklog() int {
 	count, isLeaderAnswering := len(c.requests.waiting), false
 	for i := range c.requests.windows {
 		window := &c.requests.windows[i]
 		isLeaderAnswering = isLeaderAnswering || window.answeredID > 0 && c.now-window.answeredAt < backlogStallTimeout
-		if !protocol.IsGateway(c.name) {
+		if !protocol.IsGateway(c.name) && window.answerLatency > minBacklogLatency {
 			count += window.proposalCount
 		}
 	}

@@ -39,10 +39,13 @@ func TestBacklogCountsOnlyWhileTheLeaderAnswersAndExcludesAGatewaysWindow(t *tes
 		}
 		require.Zero(t, c.CountBacklog(), "an outage leaves the cores to handshakes")
 		answerProposals(1)
-		require.Equal(t, expectedWindowCount+99, c.CountBacklog(), name)
+		require.Equal(t, 99, c.CountBacklog(), "distance and slow disks need the whole window")
+		c.now += minBacklogLatency + 1
+		answerProposals(1)
+		require.Equal(t, expectedWindowCount+98, c.CountBacklog(), name)
 		c.now += backlogStallTimeout
 		require.Zero(t, c.CountBacklog(), "the majority is lost again")
-		answerProposals(99)
+		answerProposals(98)
 		require.Equal(t, expectedWindowCount, c.CountBacklog(), name)
 		answerProposals(maxWindowCost)
 		require.Zero(t, c.CountBacklog(), name)

@@ -29,9 +29,9 @@ type requestTable struct {
 }
 
 type pendingRequest struct {
-	request       *peerv1.Request
-	retryAt       time.Duration
-	retryInterval time.Duration
+	request            *peerv1.Request
+	startedAt, retryAt time.Duration
+	retryInterval      time.Duration
 	// term is that of the last leader to which the request was sent.
 	term uint64
 	// window is set while the request counts toward it.
@@ -61,7 +61,7 @@ func (c *Core) SubmitRequest(request *peerv1.Request) uint64 {
 }
 
 func (c *Core) startRequest(request *peerv1.Request, window *proposalWindow) {
-	pending := &pendingRequest{request: request, retryInterval: minRetryInterval, window: window}
+	pending := &pendingRequest{request: request, startedAt: c.now, retryInterval: minRetryInterval, window: window}
 	c.requests.pending[request.Id] = pending
 	c.sendRequest(pending)
 }
@@ -172,7 +172,7 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 	if window := pending.window; window != nil {
 		window.answeredAt = c.now
 		if !response.Held {
-			window.answeredID = max(window.answeredID, response.Id)
+			window.answeredID, window.answerLatency = max(window.answeredID, response.Id), c.now-pending.startedAt
 		}
 	}
 	pending.leaveWindow()

@@ -145,3 +145,20 @@ func TestHoldIsAnsweredWithinItsTimeoutWhileRevocationsSaturateTheLinks(t *testi
 	}
 	require.Less(t, counters[0]()+counters[1]()+counters[2](), 3*countPerReplica, "the backlog ended before the last hold")
 }
+
+func TestQueuedWriteThatAnotherReplicaRepeatsEntersTheLogOnce(t *testing.T) {
+	const writeCount = 2000
+	f := newHoldFixture(t)
+	f.slowApplies()
+	var originals, copies []*outcome
+	replicas, startTime := f.listByRole(), f.GetElapsedTime()
+	for range writeCount {
+		command := &v1.Command{Kind: &v1.Command_Revocation{Revocation: f.signPayload(&protocol.Revocation{Header: f.newHeader(0), Study: 1})}}
+		originals, copies = append(originals, f.startWrite(replicas[1], command)), append(copies, f.startWrite(replicas[2], command))
+	}
+	for i := range writeCount {
+		f.waitUntil(requestTimeout, func() bool { return originals[i].isAnswered() && copies[i].isAnswered() })
+		require.Equal(t, originals[i].Record.GetPosition(), copies[i].Record.GetPosition())
+	}
+	require.Less(t, f.GetElapsedTime()-startTime, writeCount*commandApplyLatency*3/2)
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -70,7 +71,7 @@ func (m *Maintainer) listSegmentPeers() (sources []segment.Source) {
 				if err := m.config.AwaitBulkTurn(ctx); err != nil {
 					return nil, err
 				}
-				rangeCtx, cancel := context.WithTimeout(ctx, limits.ShortTimeout)
+				rangeCtx, cancel := node.WithProgressTimeout(ctx, limits.ShortTimeout)
 				response, err := client.FetchSegment(rangeCtx, &fedfencev1.FetchSegmentRequest{Hash: reference.Hash[:], Offset: uint32(len(data)), ObjectStoreId: m.getObjectStoreID()})
 				if cancel(); connect.CodeOf(err) == connect.CodeNotFound {
 					return nil, fs.ErrNotExist

@@ -9,6 +9,8 @@ const MIN_HEDGE_TIMEOUT_MS = 2_000;
 const HEDGE_ROUND_TRIP_COUNT = 5;
 const FIRST_RETRY_BOUND_MS = 500;
 const MAX_RETRY_BOUND_MS = 2_000;
+// The header Retry-After delays a request by at most its age plus this.
+const BASE_RETRY_AFTER_MS = 5_000;
 
 // timeoutsByPath doubles after each expiry, and follows the latency of each response.
 const timeoutsByPath = new Map();
@@ -36,11 +38,12 @@ async function fetchText(path, options, timeoutMs) {
     restartTimer();
     const response = await fetch(path, { ...options, signal: controller.signal });
     const latencyMs = performance.now() - startTimeMs;
+    const retryAfterMs = 1000 * Number(response.headers.get('Retry-After')) || 0;
     const chunks = [];
     for (const reader = response.body.getReader(); ;) {
       restartTimer();
       const { done, value } = await reader.read();
-      if (done) return { status: response.status, text: await new Blob(chunks).text(), latencyMs };
+      if (done) return { status: response.status, text: await new Blob(chunks).text(), latencyMs, retryAfterMs };
       chunks.push(value);
     }
   } finally {
@@ -48,11 +51,12 @@ async function fetchText(path, options, timeoutMs) {
   }
 }
 
-function parseResponse(path, { status, text }) {
+function parseResponse(path, { status, text, retryAfterMs }) {
   const body = JSON.parse(text);
   if (status === 200) return body;
   const detail = body.details?.find(({ type }) => type === 'fedfence.v1.Rejection');
-  throw detail ? new Rejection(detail.debug) : new Error(`${path} returned status ${status}: ${body.message}`);
+  if (detail) throw new Rejection(detail.debug);
+  throw Object.assign(new Error(`${path} returned status ${status}: ${body.message}`), { retryAfterMs });
 }
 
 /** Calls sendRequest with the path's current timeout, and adapts that timeout. */
@@ -99,17 +103,21 @@ function getHedgeTimeoutMs(failureCount) {
  * At most two attempts are open. One has the adaptive timeout, so that it completes
  * on any link, and waits at the relay for the end of an outage. The other covers the loss of that
  * connection. Its timeout doubles, so that a backlog does not fill the portal's link with handshakes.
+ * Each also waits for Retry-After, with which the relay spreads a backlog over the time that it needs.
  */
 export async function retryUntilAnswered(isNeeded, makeAttempt) {
+  const startTimeMs = performance.now();
   let isAnswered = false;
   const repeatAttempts = async (getFixedTimeoutMs) => {
     for (let failureCount = 0; !isAnswered && isNeeded(); failureCount++) {
+      let retryAfterMs;
       try {
         return { response: await makeAttempt(getFixedTimeoutMs?.(failureCount)) };
       } catch (error) {
         if (error instanceof Rejection) return { rejection: error };
+        retryAfterMs = Math.min(error.retryAfterMs ?? 0, BASE_RETRY_AFTER_MS + performance.now() - startTimeMs);
       }
-      await sleep(Math.min(FIRST_RETRY_BOUND_MS * 2 ** failureCount, MAX_RETRY_BOUND_MS) * (1 + Math.random()) / 2);
+      await sleep(Math.max(retryAfterMs, Math.min(FIRST_RETRY_BOUND_MS * 2 ** failureCount, MAX_RETRY_BOUND_MS) * (1 + Math.random()) / 2));
     }
     return null;
   };

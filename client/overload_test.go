@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// dialOverloadedServer returns a connection on which an overload notice follows the ClientHello after 600 ms.
+func dialOverloadedServer(retryDelay time.Duration) (net.Conn, error) {
+	local, remote := net.Pipe()
+	go func() { _, _ = remote.Read(make([]byte, 4096)) }()
+	time.AfterFunc(600*time.Millisecond, func() {
+		_, _ = remote.Write(protocol.FormatOverloadNotice(retryDelay))
+		_ = remote.Close()
+	})
+	return local, nil
+}
+
+func TestWriteReturnsAtTheTimeOfAnOverloadNotice(t *testing.T) {
+	dialTimes := listDialTimes(t, 20*time.Second, func(context.Context) (net.Conn, error) { return dialOverloadedServer(4 * time.Second) })
+	const hedgeTime, period = 20 * time.Millisecond, 4600 * time.Millisecond
+	require.Equal(t, []time.Duration{0, hedgeTime, hedgeTime + period, hedgeTime + 2*period, hedgeTime + 3*period, hedgeTime + 4*period}, dialTimes)
+}
+
+func TestOverloadNoticeDelaysAWriteByAtMostItsAgePlusFiveSeconds(t *testing.T) {
+	dialTimes := listDialTimes(t, 10*time.Minute, func(context.Context) (net.Conn, error) { return dialOverloadedServer(24 * time.Hour) })
+	require.InDelta(t, 9, len(dialTimes), 1)
+	for i, previous := range dialTimes[:len(dialTimes)-1] {
+		require.LessOrEqual(t, dialTimes[i+1], 2*(previous+600*time.Millisecond)+5*time.Second)
+	}
+}
+
+func TestWriteLeavesASilentReplicaAfterAnOverloadNotice(t *testing.T) {
+	var dialCount atomic.Int64
+	dialTimes := listDialTimes(t, 50*time.Second, func(context.Context) (net.Conn, error) {
+		if dialCount.Add(1) <= 2 {
+			return dialOverloadedServer(3 * time.Second)
+		}
+		return dialSilentServer()
+	})
+	require.Equal(t, []time.Duration{3620 * time.Millisecond, 6620 * time.Millisecond}, dialTimes[2:])
+}
+
+func TestHandshakeNamesThePurposeOfACall(t *testing.T) {
+	cluster := startMockExchange(t).cluster
+	for expectedALPN, call := range map[string]func(context.Context, *client.Patient){
+		protocol.RevocationALPN: func(ctx context.Context, p *client.Patient) { _, _ = p.Revoke(ctx, mockStudy, client.MaxAttempts(1)) },
+		protocol.ReadALPN:       func(ctx context.Context, p *client.Patient) { _, _ = p.GetAudit(ctx, client.MaxAttempts(1)) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			clientHello := make([]byte, 4096)
+			c := mustSucceed(client.New(cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+				local, remote := net.Pipe()
+				go func() {
+					_, _ = remote.Read(clientHello)
+					_ = remote.Close()
+				}()
+				return local, nil
+			}}))
+			call(t.Context(), c.NewPatient(protocol.NewID(), generateKey(t)))
+			for _, name := range []string{protocol.RevocationALPN, protocol.ReadALPN} {
+				require.Equal(t, name == expectedALPN, bytes.Contains(clientHello, []byte(name)), name)
+			}
+		})
+	}
+}

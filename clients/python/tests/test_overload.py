@@ -1,0 +1,75 @@
+import socket
+import ssl
+import threading
+import time
+from contextlib import closing
+
+import pytest
+
+from fedfence.connection import Connection, Link
+from fedfence.consent import Header, SignedPayload, encode_key_authorization, encode_named_revocation
+from fedfence.overload import READ_ALPN, REVOCATION_ALPN, OverloadBackoff, get_purpose_alpn
+from fedfence.server_list import Server, ServerDirectory
+from fedfence.transport import ServerGroup
+
+
+def build_link(addresses: list[str]) -> tuple[Link, list[Server]]:
+    servers = [Server("ledger", f"ledger-{index}", address) for index, address in enumerate(addresses)]
+    return Link("ledger", ServerDirectory(servers, None), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)), servers
+
+
+@pytest.mark.parametrize(("alert_code", "expected_seconds"), [(49, 1.5), (80, 0)], ids=["notice", "internal_error"])
+def test_handshake_names_its_purpose_and_reads_an_overload_notice(alert_code: int, expected_seconds: float) -> None:
+    client_hellos = []
+
+    def refuse_connection(listener: socket.socket) -> None:
+        with listener.accept()[0] as accepted:
+            client_hellos.append(accepted.recv(1 << 16))
+            accepted.sendall(bytes([21, 3, 3, 0, 2, 2, alert_code]) + (1500).to_bytes(4, "big"))
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=refuse_connection, args=[listener], daemon=True).start()
+        link, servers = build_link([f"127.0.0.1:{listener.getsockname()[1]}"])
+        with closing(Connection(link, servers[0])) as connection:
+            connection.timeout_seconds, connection.purpose_alpn = 60, REVOCATION_ALPN
+            with pytest.raises(ssl.SSLError):
+                connection.connect()
+    assert connection.retry_delay_seconds == expected_seconds
+    assert b"fedfence-revocation" in client_hellos[0]
+
+
+@pytest.mark.parametrize("method_name", ["retry_write", "retry_request"])
+def test_call_tries_no_server_before_the_time_of_an_overload_notice(method_name: str) -> None:
+    attempt_times: list[float] = []
+
+    def send_request(connection: Connection) -> float:
+        attempt_times.append(time.monotonic())
+        if len(attempt_times) > 1:
+            return attempt_times[1] - attempt_times[0]
+        connection.retry_delay_seconds = 0.7
+        raise ConnectionResetError
+
+    link, _ = build_link([f"ledger.invalid:{port}" for port in (1, 2, 3)])
+    assert getattr(ServerGroup(link, 60), method_name)(send_request, time.monotonic() + 60) >= 0.7
+
+
+def test_notice_delays_a_call_by_at_most_its_age_plus_five_seconds(monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr("fedfence.overload.time.monotonic", lambda: 0)
+        backoff = OverloadBackoff()
+        patch.setattr("fedfence.overload.time.monotonic", lambda: 15)
+        backoff.record_notice(86_400)
+    assert 30 <= backoff.get_attempt_time(has_open_attempt=False) <= 35
+    assert 45 <= backoff.get_attempt_time(has_open_attempt=True) <= 55
+
+
+def test_only_a_write_that_ends_consent_is_a_revocation() -> None:
+    header = Header(bytes(16), bytes(16), 0, bytes(16))
+    for payload, expected in (
+        (encode_named_revocation(header, ""), REVOCATION_ALPN),
+        (encode_key_authorization(header, bytes(33)), ""),
+    ):
+        assert (
+            get_purpose_alpn("PatientService/Write", {"write": SignedPayload(payload, b"").format_json()}) == expected
+        )
+    assert get_purpose_alpn("PatientService/GetAudit", {}) == READ_ALPN

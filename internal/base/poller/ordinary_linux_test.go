@@ -1,0 +1,57 @@
+package poller
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+)
+
+func TestRevocationsPassNewerReadsWhichKeepAShare(t *testing.T) {
+	var q ordinaryQueue
+	for _, class := range []admission.Class{admission.Revocation, admission.ConsentWrite, admission.Read} {
+		for range 100 {
+			q.addConnection(class, pendingConnection{descriptor: int(class), acceptTime: time.Now()})
+		}
+	}
+	var admittedCounts [admission.ClassCount]int
+	for range 44 {
+		q.admitNewest(1, time.Now(), func(class int) int { admittedCounts[class]++; return 1 })
+	}
+	require.Equal(t, [admission.ClassCount]int{admission.Revocation: 32, admission.ConsentWrite: 8, admission.Read: 4}, admittedCounts)
+	require.Equal(t, 300-44, q.countConnections())
+}
+
+func TestFullQueueRefusesAReadBeforeAnOlderRevocationAndNamesADelay(t *testing.T) {
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var class admission.Class
+	l := &loop{listener: netconn.GetDescriptor(listener), coreCount: 1, config: Config{MaxConnectionCount: 1, Interactive: &Interactive{
+		MaxPendingCount: 10, ClaimsPriority: func([]byte) bool { return false }, GetClass: func([]byte) admission.Class { return class },
+		FormatRefusal: func(retryDelay time.Duration) []byte { return []byte(retryDelay.String()) },
+	}}}
+	defer l.pending.closeConnections()
+	var clients []net.Conn
+	for _, class = range []admission.Class{admission.Revocation, admission.Read, admission.Read} {
+		clients = append(clients, dialAndSendByte(t, listener.Addr().String()))
+		require.Eventually(t, func() bool {
+			l.pending.hasBacklog = true
+			l.acceptPendingConnections(1, 0)
+			return l.pending.countConnections() == len(clients)
+		}, time.Minute, time.Millisecond)
+	}
+	now := time.Now().Add(minPendingTime)
+	for i, expected := range []string{"1.04s", "1.08s"} {
+		require.True(t, l.refuseOldest(now))
+		refusal, err := io.ReadAll(clients[1+i])
+		require.NoError(t, err)
+		require.Equal(t, expected, string(refusal))
+	}
+	require.Len(t, l.pending.ordinary.classes[admission.Revocation].connections, 1)
+}
