@@ -34,6 +34,11 @@ type hold struct {
 	deadline time.Duration
 	// The response waits until this many proposals are applied.
 	precedingCount uint64
+	// endingMandates are those whose held writes are released before deadline. The response lists them, and mandates lacks them.
+	endingMandates *roaring.Bitmap
+	// deferredRequests would end the hold, and wait for those writes: a version omits an update only after the end of its mandate.
+	// They wait only for writes with an earlier deadline, and those for holds that end by then, so no wait is circular.
+	deferredRequests []leaderRequest
 }
 
 type heldWrite struct {
@@ -55,8 +60,33 @@ func (c *Core) startHold(request leaderRequest) {
 		return
 	}
 	h.deadline = c.now + time.Duration(h.TimeoutMs)*time.Millisecond
-	l.holds.active = append(slices.DeleteFunc(l.holds.active, func(other *hold) bool { return other.StudyId == h.StudyId }), h)
-	l.holds.unanswered = append(l.holds.unanswered, h)
+	if index := slices.IndexFunc(l.holds.active, func(other *hold) bool { return other.StudyId == h.StudyId }); index >= 0 {
+		// A renewal keeps holding the writes of its predecessor, because the coordinator ignores its response.
+		h.endingMandates, h.deferredRequests = l.holds.active[index].endingMandates, l.holds.active[index].deferredRequests
+		l.holds.active = slices.Delete(l.holds.active, index, index+1)
+	} else {
+		h.endingMandates = roaring.And(l.holds.findEndingMandates(h), h.mandates)
+	}
+	h.mandates.AndNot(h.endingMandates)
+	l.holds.active, l.holds.unanswered = append(l.holds.active, h), append(l.holds.unanswered, h)
+}
+
+// findEndingMandates returns the mandates in the study of target that a held write ends before its deadline.
+func (h *holds) findEndingMandates(target *hold) *roaring.Bitmap {
+	mandates := roaring.New()
+	for _, write := range h.writes {
+		for _, mandate := range write.request.GetProposal().EndedMandates {
+			if mandate.StudyId == target.StudyId && write.deadline < target.deadline {
+				mandates.Add(mandate.Index)
+			}
+		}
+	}
+	return mandates
+}
+
+// awaitsWrites reports whether a write that the response of target has anticipated is still held.
+func (h *holds) awaitsWrites(target *hold) bool {
+	return !target.endingMandates.IsEmpty() && h.findEndingMandates(target).Intersects(target.endingMandates)
 }
 
 func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
@@ -90,6 +120,12 @@ func (c *Core) applyHolds(request leaderRequest) (isHeld bool) {
 		for _, data := range proposal.Commands {
 			command := new(v1.Command)
 			requireNoError(proto.Unmarshal(data, command))
+			index := slices.IndexFunc(state.active, func(h *hold) bool { return h.isEndedBy(command) })
+			if index >= 0 && state.awaitsWrites(state.active[index]) {
+				state.active[index].deferredRequests = append(state.active[index].deferredRequests, request)
+				c.deliverResponse(request, &peerv1.Response{Held: true}, 0)
+				return true
+			}
 			c.endHolds(func(h *hold) bool { return h.isEndedBy(command) })
 		}
 	}
@@ -131,9 +167,14 @@ func (h *holds) addWrite(write heldWrite) {
 }
 
 func (c *Core) endHolds(hasEnded func(*hold) bool) {
-	state := &c.leadership.holds
-	count := len(state.active)
-	if state.active = slices.DeleteFunc(state.active, hasEnded); len(state.active) < count {
+	l := c.leadership
+	count := len(l.holds.active)
+	for _, h := range l.holds.active {
+		if len(h.deferredRequests) > 0 && hasEnded(h) {
+			l.batching.released = append(l.batching.released, h.deferredRequests...)
+		}
+	}
+	if l.holds.active = slices.DeleteFunc(l.holds.active, hasEnded); len(l.holds.active) < count {
 		c.releaseWrites()
 	}
 }
@@ -151,6 +192,7 @@ func (c *Core) releaseWrites() {
 			l.batching.released = append(l.batching.released, write.request)
 		}
 	}
+	c.endHolds(func(h *hold) bool { return len(h.deferredRequests) > 0 && !l.holds.awaitsWrites(h) })
 }
 
 func (c *Core) advanceHolds() {
@@ -179,7 +221,7 @@ func (c *Core) answerHold(h *hold) {
 		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs)
 		response := &v1.HoldResponse{Rejection: rejection}
 		if rejection == nil {
-			response.Uncovered = consent.MarshalBitmap(uncovered)
+			response.Uncovered = consent.MarshalBitmap(roaring.Or(uncovered, h.endingMandates))
 		}
 		return func() {
 			if c.leadership != l {

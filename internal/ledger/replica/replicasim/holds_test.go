@@ -112,10 +112,14 @@ func (f *holdFixture) holdMandates(study uint32, manifest ...uint32) (uncovered 
 }
 
 func (f *holdFixture) publishManifest(study uint32, manifest ...uint32) *v1.Record {
-	return f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_Publish{Publish: &v1.Publish{
+	return f.commitCommand(f.follower, f.newPublish(study, manifest...))
+}
+
+func (f *holdFixture) newPublish(study uint32, manifest ...uint32) *v1.Command {
+	return f.addRequestID(&v1.Command{Kind: &v1.Command_Publish{Publish: &v1.Publish{
 		StudyId: study, Epoch: 1, Round: 1, ModelHash: make([]byte, 32), ModelHolders: f.listHolders(),
 		Manifest: consent.MarshalBitmap(roaring.BitmapOf(manifest...)), TotalWeight: uint64(len(manifest)),
-	}}}))
+	}}})
 }
 
 func TestHoldOrdersPublishBeforeHeldWrites(t *testing.T) {
@@ -185,4 +189,55 @@ func TestHeldWriteSurvivesLeaderCrash(t *testing.T) {
 	f.FindLeader().CrashProcess()
 	f.waitUntil(time.Second, held.isAnswered)
 	require.Len(t, held.Record.Ended, 1)
+}
+
+func (f *holdFixture) startPublish(study uint32, manifest ...uint32) *outcome {
+	return f.startWrite(f.follower, f.newPublish(study, manifest...))
+}
+
+// The revocation's timeout is that of the first hold, so it ends during the second.
+func TestHoldReportsAHeldWriteThatEndsBeforeIt(t *testing.T) {
+	f := newHoldFixture(t)
+	f.holdMandates(1, 0)
+	held := f.startRevocation(0, protocol.AllStudies)
+	f.RunFor(holdTimeout / 2)
+	require.Equal(t, []uint32{0}, f.holdMandates(2, 0, 1))
+	f.publishManifest(1, 0)
+	f.waitUntil(commitLatency, held.isAnswered)
+	f.publishManifest(2, 1)
+}
+
+// A version may omit an accepted update only after the end of its mandate.
+func TestPublishFollowsTheHeldWritesThatItsHoldReported(t *testing.T) {
+	for _, isFirstRoundPublished := range []bool{true, false} {
+		f := newHoldFixture(t)
+		f.holdMandates(1, 0)
+		reported := f.startRevocation(0, protocol.AllStudies)
+		f.RunFor(holdTimeout / 2)
+		for range 2 { // The second call is a renewal.
+			require.Equal(t, []uint32{0}, f.holdMandates(2, 0, 1))
+		}
+		later, published := f.startRevocation(1, 2), f.startPublish(2, 1)
+		f.RunFor(commitLatency)
+		require.False(t, reported.isAnswered() || published.isAnswered() || later.isAnswered())
+		timeout := holdTimeout / 2
+		if isFirstRoundPublished {
+			f.publishManifest(1, 0)
+			timeout = commitLatency
+		}
+		f.waitUntil(timeout, func() bool { return reported.isAnswered() && published.isAnswered() && later.isAnswered() })
+		require.Nil(t, published.Rejection)
+		require.Equal(t, reported.Record.Position+1, published.Record.Position)
+		require.Equal(t, reported.Record.Position+2, later.Record.Position)
+	}
+}
+
+func TestShorterHoldNeitherReportsNorAwaitsAHeldWrite(t *testing.T) {
+	f := newHoldFixture(t)
+	f.holdMandates(1, 0)
+	held, shorter := f.startRevocation(0, protocol.AllStudies), newHold(2, 1, 0)
+	shorter.GetHold().TimeoutMs /= 2
+	require.Equal(t, consent.MarshalBitmap(roaring.New()), f.callReplica(f.follower, shorter).Hold.Uncovered)
+	f.publishManifest(2, 0)
+	require.False(t, held.isAnswered())
 }
