@@ -26,3 +26,27 @@ func UniteBitmaps(bitmaps ...*roaring.Bitmap) *roaring.Bitmap {
 	}
 	return roaring.FromDense(words, true)
 }
+
+// FindOverlaps returns, for each of bitmaps, its intersection with the union of the earlier ones. It does not modify them.
+func FindOverlaps(bitmaps ...*roaring.Bitmap) []*roaring.Bitmap {
+	var wordCount int
+	for _, bitmap := range bitmaps {
+		if !bitmap.IsEmpty() {
+			wordCount = max(wordCount, int(bitmap.Maximum()/wordBits)+1)
+		}
+	}
+	overlaps, words, indexes := make([]*roaring.Bitmap, len(bitmaps)), make([]uint64, wordCount), make([]uint32, 1024)
+	for i, bitmap := range bitmaps {
+		overlaps[i] = roaring.New()
+		iterator := bitmap.ManyIterator()
+		for count := iterator.NextMany(indexes); count > 0; count = iterator.NextMany(indexes) {
+			for _, index := range indexes[:count] {
+				if words[index/wordBits]&getIndexBit(index) != 0 {
+					overlaps[i].Add(index)
+				}
+				words[index/wordBits] |= getIndexBit(index)
+			}
+		}
+	}
+	return overlaps
+}

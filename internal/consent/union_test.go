@@ -32,3 +32,11 @@ func TestUnionOfBitmapsEqualsRepeatedOr(t *testing.T) {
 		require.True(t, expected.Equals(roaring.FastOr(bitmaps...)), "the union shares a container with an argument")
 	}
 }
+
+func TestOverlapsAreTheIndexesOfEarlierBitmaps(t *testing.T) {
+	var overlaps [][]uint32
+	for _, overlap := range FindOverlaps(roaring.BitmapOf(1, 63, 70_000), roaring.New(), roaring.BitmapOf(2, 63, 64), roaring.BitmapOf(1, 2, 3, 70_000)) {
+		overlaps = append(overlaps, overlap.ToArray())
+	}
+	require.Equal(t, [][]uint32{{}, {}, {63}, {1, 2, 70_000}}, overlaps)
+}

@@ -516,7 +516,15 @@ type CollectRequest struct {
 	// Bitmap of mandates whose copies the aggregator first adds to its own share.
 	Adopted []byte `protobuf:"bytes,140,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	// The aggregators from which the coordinator still collects.
-	Aggregators   []string `protobuf:"bytes,141,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	Aggregators []string `protobuf:"bytes,141,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// The processes whose own replies the coordinator expects. The reply omits the tallies
+	// that they have sent and, unless bitmaps_only is set, their copies.
+	CollectedProcessIds     []uint64 `protobuf:"varint,190,rep,packed,name=collected_process_ids,json=collectedProcessIds,proto3" json:"collected_process_ids,omitempty"`
+	AcceptsBitmapReferences bool     `protobuf:"varint,191,opt,name=accepts_bitmap_references,json=acceptsBitmapReferences,proto3" json:"accepts_bitmap_references,omitempty"`
+	// The SHA-256 hashes of bitmaps that the caller has.
+	KnownBitmapHashes [][]byte `protobuf:"bytes,192,rep,name=known_bitmap_hashes,json=knownBitmapHashes,proto3" json:"known_bitmap_hashes,omitempty"`
+	// The caller keeps the surplus of an earlier reply.
+	OmitsSurplus  bool `protobuf:"varint,193,opt,name=omits_surplus,json=omitsSurplus,proto3" json:"omits_surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +629,34 @@ func (x *CollectRequest) GetAggregators() []string {
 	return nil
 }
 
+func (x *CollectRequest) GetCollectedProcessIds() []uint64 {
+	if x != nil {
+		return x.CollectedProcessIds
+	}
+	return nil
+}
+
+func (x *CollectRequest) GetAcceptsBitmapReferences() bool {
+	if x != nil {
+		return x.AcceptsBitmapReferences
+	}
+	return false
+}
+
+func (x *CollectRequest) GetKnownBitmapHashes() [][]byte {
+	if x != nil {
+		return x.KnownBitmapHashes
+	}
+	return nil
+}
+
+func (x *CollectRequest) GetOmitsSurplus() bool {
+	if x != nil {
+		return x.OmitsSurplus
+	}
+	return false
+}
+
 // CollectResponse is atomic: sum and total_weight are those of exactly the contributors.
 type CollectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,6 +704,9 @@ type CollectResponse struct {
 	// This aggregator's part of the counts in RoundArrivals.
 	WindowedCount    uint32 `protobuf:"varint,181,opt,name=windowed_count,json=windowedCount,proto3" json:"windowed_count,omitempty"`
 	VacancyTurnCount uint32 `protobuf:"varint,182,opt,name=vacancy_turn_count,json=vacancyTurnCount,proto3" json:"vacancy_turn_count,omitempty"`
+	// Empty, or one entry for each of accepted, selected, contributors, clipped, copies, unfinished_transfers, tally.accepted and
+	// tally.selected. A field with a positive entry n is omitted, and equals element n - 1 of known_bitmap_hashes followed by these fields.
+	BitmapReferences []uint32 `protobuf:"varint,190,rep,packed,name=bitmap_references,json=bitmapReferences,proto3" json:"bitmap_references,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -868,6 +907,13 @@ func (x *CollectResponse) GetVacancyTurnCount() uint32 {
 		return x.VacancyTurnCount
 	}
 	return 0
+}
+
+func (x *CollectResponse) GetBitmapReferences() []uint32 {
+	if x != nil {
+		return x.BitmapReferences
+	}
+	return nil
 }
 
 // ShareTally holds the bitmaps from which a round's counts follow. It outlives the process that it describes.
@@ -1656,7 +1702,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x15\n" +
 	"\x05epoch\x18\xbe\x01 \x01(\x04R\x05epoch\"D\n" +
 	"\x13ReturnQuotaResponse\x12-\n" +
-	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xde\x02\n" +
+	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xa7\x04\n" +
 	"\x0eCollectRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
@@ -1668,7 +1714,11 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\n" +
 	"weight_cap\x18\x1e \x01(\rR\tweightCap\x12\x19\n" +
 	"\aadopted\x18\x8c\x01 \x01(\fR\aadopted\x12!\n" +
-	"\vaggregators\x18\x8d\x01 \x03(\tR\vaggregators\"\xb6\t\n" +
+	"\vaggregators\x18\x8d\x01 \x03(\tR\vaggregators\x123\n" +
+	"\x15collected_process_ids\x18\xbe\x01 \x03(\x04R\x13collectedProcessIds\x12;\n" +
+	"\x19accepts_bitmap_references\x18\xbf\x01 \x01(\bR\x17acceptsBitmapReferences\x12/\n" +
+	"\x13known_bitmap_hashes\x18\xc0\x01 \x03(\fR\x11knownBitmapHashes\x12$\n" +
+	"\romits_surplus\x18\xc1\x01 \x01(\bR\fomitsSurplus\"\xe4\t\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1696,7 +1746,8 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x05tally\x18\x8d\x01 \x01(\v2\x17.fedfence.v1.ShareTallyR\x05tally\x12\x19\n" +
 	"\asurplus\x18\xb4\x01 \x01(\fR\asurplus\x12&\n" +
 	"\x0ewindowed_count\x18\xb5\x01 \x01(\rR\rwindowedCount\x12-\n" +
-	"\x12vacancy_turn_count\x18\xb6\x01 \x01(\rR\x10vacancyTurnCount\x1a?\n" +
+	"\x12vacancy_turn_count\x18\xb6\x01 \x01(\rR\x10vacancyTurnCount\x12,\n" +
+	"\x11bitmap_references\x18\xbe\x01 \x03(\rR\x10bitmapReferences\x1a?\n" +
 	"\x11WeightCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +

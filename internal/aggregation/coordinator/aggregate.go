@@ -37,14 +37,15 @@ func (a *aggregate) getDivisor() uint64 { return cmp.Or(uint64(a.estimate.GetVal
 // replacePartials makes a the union of partials. It reads only the sums that have changed since the last call.
 func (a *aggregate) replacePartials(partials []partialAggregate) error {
 	var summands []*fedfencev1.CollectResponse
-	a.manifest, a.totalWeight = roaring.New(), 0
+	var contributorCount uint64
+	a.manifest, a.totalWeight = unitePartials(partials, func(p partialAggregate) *roaring.Bitmap { return p.contributors }), 0
 	for _, p := range partials {
-		if a.manifest.Intersects(p.contributors) {
-			return fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
-		}
-		a.manifest.Or(p.contributors)
+		contributorCount += p.contributors.GetCardinality()
 		a.totalWeight += p.response.GetTotalWeight()
 		summands = append(summands, p.summands...)
+	}
+	if distinctCount := a.manifest.GetCardinality(); distinctCount != contributorCount {
+		return fmt.Errorf("the aggregators' contributors overlap: %d of %d are distinct", distinctCount, contributorCount)
 	}
 	a.manifest.RunOptimize()
 	if err := a.mergeSummands(a.summands, summands, -1); err != nil {

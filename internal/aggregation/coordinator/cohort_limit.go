@@ -119,14 +119,13 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 
 func (c *collection) getOutcome() roundOutcome {
 	counts := c.uniteTallies().CountMandates()
-	unfinished, accepted := roaring.New(), roaring.New()
+	unfinished, accepted := roaring.New(), c.uniteAccepted()
 	var arrivalCounts [10]uint32
 	var arrivalCount uint32
 	for _, p := range c.partials {
 		if mandates, err := consent.ParseBitmap(p.response.GetUnfinishedTransfers()); err == nil {
 			unfinished.Or(mandates)
 		}
-		accepted.Or(p.accepted)
 		for index, count := range p.response.GetArrivalCounts() {
 			arrivalCounts[min(index, len(arrivalCounts)-1)] += count
 			arrivalCount += count

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -22,7 +23,7 @@ const (
 	timeoutPerParameter = 200 * time.Nanosecond
 	// subtractionTimeoutPerParameter allows for an update that is read from disk at 200 MB/s.
 	subtractionTimeoutPerParameter = 10 * time.Nanosecond
-	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
+	// maxPassCount bounds the passes of one collection beyond two per aggregator that drops out: one for its mirror's holdings, and one for their adoption.
 	maxPassCount = 5
 	// maxTimeoutDoublingCount bounds the growth of a ready aggregator's timeout while a share is awaited.
 	maxTimeoutDoublingCount = 2
@@ -41,6 +42,12 @@ type partialAggregate struct {
 }
 
 func parsePartial(previous partialAggregate, response *fedfencev1.CollectResponse) (partialAggregate, error) {
+	if err := resolveBitmapReferences(previous.response, response); err != nil {
+		return previous, err
+	}
+	if len(response.GetSurplus()) == 0 {
+		response.Surplus = previous.response.GetSurplus()
+	}
 	var errs []error
 	parse := func(data []byte) *roaring.Bitmap {
 		bitmap, err := consent.ParseBitmap(data)
@@ -87,8 +94,10 @@ type collection struct {
 	deadline time.Time
 	// failedSumNames are the aggregators that reported accepted updates, and then did not deliver a sum.
 	failedSumNames []string
-	// tally caches uniteTallies until the next pass.
-	tally *roundcount.Tally
+	// tally and accepted cache uniteTallies and uniteAccepted until the next pass.
+	tally    *roundcount.Tally
+	accepted *roaring.Bitmap
+	phases   *phaseTimer
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
@@ -118,9 +127,13 @@ func (c *collection) countUnreachable() int {
 // pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
 func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
-	for range maxPassCount + len(c.partials) {
-		stable, err := c.runPass(ctx, bitmapsOnly)
-		if err != nil || bitmapsOnly && c.uniteAccepted().IsEmpty() && c.findOrphans().IsEmpty() {
+	for range maxPassCount + 2*len(c.partials) {
+		processIDs := c.listProcessIDs()
+		stable, err := c.runPass(ctx, bitmapsOnly, processIDs)
+		// Only the next pass has what a process that did not answer has sent to others.
+		hasAllHoldings := len(c.partials) == 0 || c.hasRepliesOf(processIDs)
+		stable = stable && hasAllHoldings
+		if err != nil || bitmapsOnly && hasAllHoldings && c.uniteAccepted().IsEmpty() && c.findOrphans().IsEmpty() {
 			return err
 		}
 		if bitmapsOnly && c.prepareSums != nil {
@@ -137,6 +150,26 @@ func (c *collection) collectShares(ctx context.Context) error {
 	return errors.New("the aggregators' accepted sets keep changing after the round closed")
 }
 
+// listProcessIDs returns the processes that are expected to answer the next pass.
+func (c *collection) listProcessIDs() (processIDs []uint64) {
+	for _, p := range c.partials {
+		processID := p.response.GetProcessId()
+		if p.response == nil && p.peer.IsReady() {
+			processID = p.peer.ProcessID
+		}
+		if processID != 0 {
+			processIDs = append(processIDs, processID)
+		}
+	}
+	return processIDs
+}
+
+// hasRepliesOf reports whether each of processIDs has answered the last pass.
+func (c *collection) hasRepliesOf(processIDs []uint64) bool {
+	answeredIDs := c.listProcessIDs()
+	return !slices.ContainsFunc(processIDs, func(processID uint64) bool { return !slices.Contains(answeredIDs, processID) })
+}
+
 // unitePartials returns the union of one bitmap of each partial.
 func unitePartials(partials []partialAggregate, getBitmap func(partialAggregate) *roaring.Bitmap) *roaring.Bitmap {
 	bitmaps := make([]*roaring.Bitmap, len(partials))
@@ -146,21 +179,24 @@ func unitePartials(partials []partialAggregate, getBitmap func(partialAggregate)
 	return consent.UniteBitmaps(bitmaps...)
 }
 
+// uniteAccepted returns a bitmap that the caller must not modify.
 func (c *collection) uniteAccepted() *roaring.Bitmap {
-	return unitePartials(c.partials, func(p partialAggregate) *roaring.Bitmap { return p.accepted })
+	if c.accepted == nil {
+		c.accepted = unitePartials(c.partials, func(p partialAggregate) *roaring.Bitmap { return p.accepted })
+	}
+	return c.accepted
 }
 
 // findOrphans returns the mandates whose updates only mirrors can supply, because their aggregator has dropped out or restarted.
 func (c *collection) findOrphans() *roaring.Bitmap {
 	copies := unitePartials(c.partials, func(p partialAggregate) *roaring.Bitmap { return p.copies })
-	return roaring.AndNot(copies, roaring.Or(c.uniteAccepted(), c.failedAdoptions))
+	return roaring.AndNot(roaring.AndNot(copies, c.uniteAccepted()), c.failedAdoptions)
 }
 
 // limitContributors adds a uniform sample of the accepted mandates to surplus, so that at most
 // 101% of the cohort size remain, rounded up. It reports whether it added any.
 func (c *collection) limitContributors() bool {
-	remaining := c.uniteAccepted()
-	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
+	remaining := roaring.AndNot(c.uniteAccepted(), roaring.Or(c.uncovered, c.surplus))
 	limit := consent.GetMaxContributorCount(c.study.GetConfig())
 	if remaining.GetCardinality() <= limit {
 		return false
@@ -176,9 +212,9 @@ func (c *collection) limitContributors() bool {
 // runPass replaces all partials. It reports whether the accepted sets from which it
 // derived its requests still hold: they change when an aggregator drops out or restarts.
 // It asks the first mirror of each orphan to adopt it.
-func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
+func (c *collection) runPass(ctx context.Context, bitmapsOnly bool, processIDs []uint64) (stable bool, err error) {
 	calls := make([]CollectCall, len(c.partials))
-	taken := roaring.FastOr(c.uncovered, c.surplus, c.outliers)
+	claimed := []*roaring.Bitmap{roaring.FastOr(c.uncovered, c.surplus, c.outliers)}
 	orphans, adoptions := c.findOrphans(), make([]*roaring.Bitmap, len(c.partials))
 	var names []string
 	for _, p := range c.partials {
@@ -192,18 +228,28 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 		adoptions[i] = roaring.And(orphans, p.copies)
 		orphans.AndNot(p.copies)
 		p.accepted.Or(adoptions[i])
-		omitted := roaring.And(taken, p.accepted)
+		claimed = append(claimed, p.accepted)
+	}
+	c.accepted = nil
+	for i, omitted := range consent.FindOverlaps(claimed...)[1:] {
+		p := c.partials[i]
 		timeout := c.getTimeout(p, omitted.GetCardinality()+adoptions[i].GetCardinality(), bitmapsOnly)
 		calls[i] = CollectCall{Peer: p.peer, Timeout: timeout, MaxDuration: max(timeout, remainingTime), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(), Adopted: consent.MarshalBitmap(adoptions[i]), Aggregators: names,
 			Omitted: consent.MarshalBitmap(omitted), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
+			CollectedProcessIds: processIDs, AcceptsBitmapReferences: true, KnownBitmapHashes: hashBitmaps(p.response), OmitsSurplus: len(p.response.GetSurplus()) > 0,
 		}}
 		if len(p.summands) > 0 {
 			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()
 		}
-		taken.Or(p.accepted)
 	}
+	c.phases.endPhase("compute")
 	responses := c.environment.CollectShares(ctx, calls)
+	if bitmapsOnly {
+		c.phases.endPhase("bitmaps")
+	} else {
+		c.phases.endPhase("sums")
+	}
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}

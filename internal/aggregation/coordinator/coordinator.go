@@ -117,7 +117,7 @@ type Driver struct {
 	awaitCount   int
 	// lateStagingCount counts the consecutive stagings that exceeded their deadlines.
 	lateStagingCount int
-	// firstAttemptTime is the duration of the first attempt in the last round that had one.
+	// firstAttemptTime is the duration of the first attempt in the last round that had one, after its pass for the bitmaps.
 	firstAttemptTime time.Duration
 	// acquiredRound is the next round's number at the last acquisition.
 	acquiredRound uint64

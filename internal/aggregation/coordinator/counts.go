@@ -8,7 +8,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 )
 
@@ -43,7 +42,7 @@ func (p *publication) countMandates(manifest *roaring.Bitmap) *fedfencev1.RoundC
 	omitted := roaring.AndNot(tally.Accepted, manifest)
 	// An update without consent is excluded, whether or not an aggregator still has it. One beyond the cohort is lost.
 	lost := roaring.AndNot(omitted, roaring.FastOr(roaring.AndNot(c.uniteAccepted(), c.surplus), tally.Excluded, c.uncovered))
-	lost.AndNot(p.config.View.FindUncovered(p.studyID, lost, consent.ConvertRoundFromProto(p.round), p.round.GetCloseTimeMs()+p.getDelayMs()))
+	lost.AndNot(p.findUncovered(lost, p.round.GetCloseTimeMs()+p.getDelayMs()))
 	counts, excluded := tally.CountMandates(), roaring.AndNot(omitted, lost)
 	counts.Excluded, counts.Outliers = uint32(excluded.GetCardinality()), uint32(c.outliers.GetCardinality())
 	counts.Expired, counts.Lost = p.countExpired(roaring.AndNot(excluded, c.outliers)), uint32(lost.GetCardinality())

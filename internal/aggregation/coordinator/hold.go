@@ -23,6 +23,8 @@ const (
 	// A hold costs at most one round trip and a rejection four, so the first attempt is held if
 	// minExpectedRevocationCount contributors are expected to revoke during its round trips.
 	minExpectedRevocationCount = 0.3
+	// maxStormAge is the longest time over which a round's exclusions are averaged. The mean over a long round would miss the start of a storm.
+	maxStormAge = 10 * time.Second
 )
 
 func (p *publication) getMaxHoldTimeout() time.Duration {
@@ -33,16 +35,19 @@ func (p *publication) getMaxHoldTimeout() time.Duration {
 }
 
 // holdFirstAttempt runs before the first sums are requested. It requests a hold if, at the round's rate
-// of revocations, distance alone would probably cause a rejection. See journal/decisions/round-trips.md.
+// of revocations, a rejection is probable. bitmapPassTime shows
+// the delays of many aggregators and of busy links. See journal/decisions/publication-tail.md.
 func (p *publication) holdFirstAttempt(ctx context.Context) error {
-	exposedTime, c := exposedRoundTripCount*p.GetTimeouts().RoundTrip, p.collection
-	expectedCount := float64(c.uncovered.GetCardinality()) * float64(exposedTime.Milliseconds()) / float64(max(p.study.GetConfig().GetDurationMs(), 1))
-	// A hold that ends before Publish would delay revocations for nothing.
-	attemptTime := max(exposedTime, p.firstAttemptTime)
+	roundTrip, c := p.GetTimeouts().RoundTrip, p.collection
+	exposedTime := exposedRoundTripCount * max(roundTrip, p.bitmapPassTime)
+	stormAge := min(time.Duration(max(p.study.GetConfig().GetDurationMs(), 1))*time.Millisecond, maxStormAge)
+	expectedCount := float64(c.uncovered.GetCardinality()) * exposedTime.Seconds() / stormAge.Seconds()
+	// A hold that ends before Publish would delay revocations for nothing. bitmapPassTime may include a timeout, which does not recur.
+	attemptTime := max(exposedRoundTripCount*roundTrip, p.firstAttemptTime)
 	if expectedCount < minExpectedRevocationCount || attemptTime > p.getMaxHoldTimeout() {
 		return nil
 	}
-	return p.requestHold(ctx, roaring.AndNot(c.uniteAccepted(), c.uncovered), attemptTime)
+	return p.requestHold(ctx, roaring.AndNot(roaring.Or(c.uniteAccepted(), c.findOrphans()), c.uncovered), max(attemptTime, exposedTime))
 }
 
 // requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
@@ -55,7 +60,9 @@ func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap,
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
 		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
 	}
+	p.collection.phases.endPhase("compute")
 	response, err := p.config.Environment.RequestHold(ctx, request)
+	p.collection.phases.endPhase("hold")
 	if err != nil {
 		return fmt.Errorf("hold: %w", err)
 	}
@@ -65,5 +72,11 @@ func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap,
 	if p.attemptCount > 1 && attemptTime > maxTimeout {
 		p.stopHoldRenewal = p.config.Environment.RenewHold(ctx, request)
 	}
-	return p.addUncoveredMandates(response.GetUncovered())
+	if err := p.addUncoveredMandates(response.GetUncovered()); err != nil || p.attemptCount > 0 {
+		return err
+	}
+	// Most first attempts end long before timeout, so they keep the mandates that have not yet expired.
+	uncovered, timeMs := p.collection.uncovered, p.round.GetCloseTimeMs()+p.getDelayMs()
+	uncovered.AndNot(roaring.AndNot(p.findUncovered(uncovered, timeMs+timeout.Milliseconds()), p.findUncovered(uncovered, timeMs)))
+	return nil
 }

@@ -61,8 +61,8 @@ type publication struct {
 	// holders have staged the last candidate, and the summands of its derivation.
 	holders       []*fedfencev1.ModelHolder
 	summandHashes [][]byte
-	// collectionTime is the duration of all collections.
-	collectionTime time.Duration
+	// collectionTime is the duration of all collections, and bitmapPassTime that of the pass without sums.
+	collectionTime, bitmapPassTime time.Duration
 }
 
 // finishRound publishes or aborts the study's closed round.
@@ -80,6 +80,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed)
 	}
+	p.startPhaseTimer()
 	if p.awaitsUnlistedAggregators(presence) {
 		return errors.New("awaiting the aggregators that have not yet reached the new ledger leader")
 	}
@@ -104,6 +105,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if err := p.repeatAttempts(ctx); err != nil {
 		return err
 	}
+	p.logPhases(ctx)
 	p.updateCohortLimit()
 	p.reportLoss()
 	return nil
@@ -115,10 +117,11 @@ func (p *publication) repeatAttempts(ctx context.Context) error {
 		startedAt := p.config.Environment.ReadClock()
 		manifest, err := p.attemptPublish(ctx)
 		p.stopHoldRenewal()
+		p.collection.phases.endPhase("commit")
 		attemptTime := p.config.Environment.ReadClock().Sub(startedAt)
 		p.config.Logger.Debug("publication attempt ended", "study_id", p.studyID, "round", p.round.GetNumber(), "duration", attemptTime, "error", err)
 		if manifest != nil && p.attemptCount == 1 {
-			p.firstAttemptTime = attemptTime
+			p.firstAttemptTime = attemptTime - p.bitmapPassTime
 		}
 		var rejection rejectionError
 		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
@@ -166,6 +169,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		if err := p.checkMissingShares(startTime, false); err != nil {
 			return err
 		}
+		p.bitmapPassTime = p.config.Environment.ReadClock().Sub(startTime)
 		return p.holdFirstAttempt(ctx)
 	}
 	if err := p.collection.collectShares(ctx); err != nil {
@@ -200,14 +204,16 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		return nil, p.abortRound(ctx, err.Error())
 	}
 	modelHash := sha256.Sum256(model)
+	p.collection.phases.endPhase("compute")
 	holders, err := p.stageModel(ctx, model, modelHash[:])
+	p.collection.phases.endPhase("stage")
 	if err != nil {
 		return nil, err
 	}
 	p.stopHoldRenewal() // A renewal after Publish would delay writes for nothing.
 	p.attemptCount++
 	clippedShare := p.measureClippedShare()
-	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+	publish := &fedfencev1.Publish{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: p.getLedgerCounts(),
@@ -215,7 +221,9 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		QueryPosition: p.round.GetQuery().GetPosition(), WeightCap: p.collection.weightCap, ContributorEstimate: result.estimate,
 		Arrivals: p.countArrivals(), TurnUpdate: p.newTurnUpdate(),
 		ClippedShare: clippedShare, NextClipNorm: tensor.AdaptClipNorm(p.study.GetConfig(), clippedShare),
-	}}})
+	}
+	p.collection.phases.endPhase("compute")
+	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: publish}})
 }
 
 // computeModel returns the version for p.aggregate, and sets its estimate.
@@ -225,11 +233,14 @@ func (p *publication) computeModel() ([]byte, error) {
 	return p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.getDivisor(), result.format, adam)
 }
 
+// findUncovered returns those of mandates that do not cover the round at timeMs in the view.
+func (p *publication) findUncovered(mandates *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
+	return p.config.View.FindUncovered(p.studyID, mandates, consent.ConvertRoundFromProto(p.round), timeMs)
+}
+
 // countExpired counts the excluded mandates that the view has as active, and that expire at the latest during a hold.
 func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
-	countUncovered := func(timeMs int64) uint64 {
-		return p.config.View.FindUncovered(p.studyID, excluded, consent.ConvertRoundFromProto(p.round), timeMs).GetCardinality()
-	}
+	countUncovered := func(timeMs int64) uint64 { return p.findUncovered(excluded, timeMs).GetCardinality() }
 	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + p.getMaxHoldTimeout().Milliseconds())
 	// The view may apply a revocation between the two reads.
 	return uint32(uncoveredCount - min(countUncovered(0), uncoveredCount))

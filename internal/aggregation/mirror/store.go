@@ -177,7 +177,8 @@ func (r *Replicator) retainCopy(origin process, header *fedfencev1.UpdateHeader,
 
 // ListHoldings returns the mandates of a round's copies, and the tallies of other processes. The caller must read its own share
 // afterwards, because adoption moves both there. Unless collectedNames is nil, later copies of other aggregators are reported as late.
-func (r *Replicator) ListHoldings(key RoundKey, collectedNames []string) (mandates *roaring.Bitmap, tallies []*fedfencev1.ShareTally) {
+// It skips the origins with skippedProcessIDs.
+func (r *Replicator) ListHoldings(key RoundKey, collectedNames []string, skippedProcessIDs ...uint64) (mandates *roaring.Bitmap, tallies []*fedfencev1.ShareTally) {
 	round, mandates := r.getOrAddRound(key), roaring.New()
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
@@ -185,8 +186,10 @@ func (r *Replicator) ListHoldings(key RoundKey, collectedNames []string) (mandat
 		round.collectedNames = collectedNames
 	}
 	for _, h := range round.holdings {
-		mandates.Or(h.mandates)
-		tallies = append(tallies, h.listTallies(key)...)
+		if !slices.Contains(skippedProcessIDs, h.origin.id) {
+			mandates.Or(h.mandates)
+			tallies = append(tallies, h.listTallies(key)...)
+		}
 	}
 	return mandates, tallies
 }

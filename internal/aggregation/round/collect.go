@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
@@ -61,6 +62,11 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	r.mu.Unlock()
 	a.replicator.AdoptCopies(key, adopted)
 	copies, tallies := a.replicator.ListHoldings(key, collectedNames)
+	reportedCopies, reportedTallies := a.replicator.ListHoldings(key, collectedNames, request.GetCollectedProcessIds()...)
+	if request.GetBitmapsOnly() {
+		// If an origin does not answer this pass, the next one can then already adopt its copies.
+		reportedCopies.Or(copies)
+	}
 	confirmationTime := a.config.View.GetConfirmedAt()
 	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
 	s := a.getOrAddSchedule(key.StudyID)
@@ -74,20 +80,24 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		r.excludeUpdateLocked(mandate)
 	}
 	r.collected, r.collectedConfirmationTime = r.contributors.Clone(), confirmationTime
-	union := roundcount.NewTally()
-	union.AddTallies(append(tallies, r.tally.ConvertToProto(key.StudyID, key.Number))...)
-	tally := union.ConvertToProto(key.StudyID, key.Number)
-	r.acceptedElsewhere = roaring.AndNot(roaring.Or(copies, roaring.AndNot(union.Accepted, union.Excluded)), roaring.Or(r.contributors, r.excluded))
+	ownTally, union, accepted := r.tally.ConvertToProto(key.StudyID, key.Number), roundcount.NewTally(), roaring.Or(r.contributors, r.excluded)
+	for _, tally := range append(tallies, ownTally) {
+		union.AddTallies(&fedfencev1.ShareTally{Accepted: tally.GetAccepted(), Excluded: tally.GetExcluded()})
+	}
+	r.acceptedElsewhere = roaring.AndNot(roaring.Or(copies, roaring.AndNot(union.Accepted, union.Excluded)), accepted)
+	tally := mergeTallies(key, append(reportedTallies, ownTally))
 	response := &fedfencev1.CollectResponse{
-		Copies: consent.MarshalBitmap(copies), Tally: tally,
-		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
+		Copies: consent.MarshalBitmap(reportedCopies), Tally: tally,
+		Accepted: consent.MarshalBitmap(accepted),
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
 		Clipped:  consent.MarshalBitmap(r.clipped),
 		Refused:  tally.GetRefused(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
 		RecordCounts: r.listRecordCountsLocked(), UnfinishedTransfers: r.unfinishedTransfers.marshalMandates(), ArrivalCounts: slices.Clone(r.arrivalCounts[:]),
 	}
-	s.arrivals.fillResponse(key.Number, response)
+	if s.arrivals.fillResponse(key.Number, response); request.GetOmitsSurplus() {
+		response.Surplus = nil
+	}
 	if !request.GetBitmapsOnly() {
 		contributors := roaring.AndNot(r.contributors, omitted)
 		r.supplied = contributors
@@ -97,6 +107,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	if r.failure != nil {
 		return nil, r.failure
 	}
+	coordinator.ReplaceKnownBitmaps(request, response)
 	return response, nil
 }
 

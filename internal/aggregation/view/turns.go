@@ -100,18 +100,28 @@ func (v *View) VisitTurnCounts(studyID, initialTurnCount uint32, timeMs int64, v
 	}
 }
 
+// findPatientIndexes returns the Patient.Index of each of mandates that the view knows.
+func (v *View) findPatientIndexes(studyID uint32, mandates *roaring.Bitmap) *roaring.Bitmap {
+	indexes := mandates.ToArray()
+	patients := indexes[:0]
+	v.mu.RLock()
+	if study := v.current.studies[studyID]; study != nil {
+		for _, mandate := range indexes {
+			if study.devices.containsMandate(mandate) {
+				patients = append(patients, study.devices.patients[mandate])
+			}
+		}
+	}
+	v.mu.RUnlock()
+	return roaring.BitmapOf(patients...)
+}
+
 // NewTurnUpdate returns the update that gives a turn to the holders of mandates, whom a round with minTurnCount has selected.
 func (v *View) NewTurnUpdate(round *fedfencev1.Round, mandates *roaring.Bitmap, minTurnCount, initialTurnCount uint32) *fedfencev1.TurnUpdate {
 	update := &fedfencev1.TurnUpdate{
 		StudyId: round.GetStudyId(), Round: round.GetNumber(), IndexCount: uint32(v.CountGrants(round.GetStudyId())), InitialTurnCount: initialTurnCount,
 	}
-	patients := roaring.New()
-	for mandate := range roaring.Values(mandates) {
-		if patient, ok := v.FindPatient(round.GetStudyId(), mandate, nil); ok {
-			patients.Add(patient.Index)
-		}
-	}
-	update.Selected = consent.MarshalBitmap(patients)
+	update.Selected = consent.MarshalBitmap(v.findPatientIndexes(round.GetStudyId(), mandates))
 	v.readTurns(round.GetStudyId(), func(t *turnTable) {
 		update.SequenceNumber, update.MinTurnCount = t.sequenceNumber+1, max(minTurnCount, t.minTurnCount)
 		update.IndexCount = max(update.GetIndexCount(), uint32(len(t.offsets)))
