@@ -21,6 +21,120 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// UploadCandidateRequest has either study_id and round, or the study_name of an initial model.
+type UploadCandidateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	StudyName     string                 `protobuf:"bytes,3,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
+	ModelHash     []byte                 `protobuf:"bytes,4,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadCandidateRequest) Reset() {
+	*x = UploadCandidateRequest{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadCandidateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadCandidateRequest) ProtoMessage() {}
+
+func (x *UploadCandidateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadCandidateRequest.ProtoReflect.Descriptor instead.
+func (*UploadCandidateRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *UploadCandidateRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *UploadCandidateRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *UploadCandidateRequest) GetStudyName() string {
+	if x != nil {
+		return x.StudyName
+	}
+	return ""
+}
+
+func (x *UploadCandidateRequest) GetModelHash() []byte {
+	if x != nil {
+		return x.ModelHash
+	}
+	return nil
+}
+
+type UploadCandidateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The model's command should wait, and the request be repeated. Otherwise the upload has ended, or there is none.
+	IsPending     bool `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadCandidateResponse) Reset() {
+	*x = UploadCandidateResponse{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadCandidateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadCandidateResponse) ProtoMessage() {}
+
+func (x *UploadCandidateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadCandidateResponse.ProtoReflect.Descriptor instead.
+func (*UploadCandidateResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadCandidateResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 type CheckDiskSpaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes     int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
@@ -30,7 +144,7 @@ type CheckDiskSpaceRequest struct {
 
 func (x *CheckDiskSpaceRequest) Reset() {
 	*x = CheckDiskSpaceRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +156,7 @@ func (x *CheckDiskSpaceRequest) String() string {
 func (*CheckDiskSpaceRequest) ProtoMessage() {}
 
 func (x *CheckDiskSpaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +169,7 @@ func (x *CheckDiskSpaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDiskSpaceRequest.ProtoReflect.Descriptor instead.
 func (*CheckDiskSpaceRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{0}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckDiskSpaceRequest) GetSizeBytes() int64 {
@@ -74,7 +188,7 @@ type CheckDiskSpaceResponse struct {
 
 func (x *CheckDiskSpaceResponse) Reset() {
 	*x = CheckDiskSpaceResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +200,7 @@ func (x *CheckDiskSpaceResponse) String() string {
 func (*CheckDiskSpaceResponse) ProtoMessage() {}
 
 func (x *CheckDiskSpaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +213,7 @@ func (x *CheckDiskSpaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDiskSpaceResponse.ProtoReflect.Descriptor instead.
 func (*CheckDiskSpaceResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckDiskSpaceResponse) GetLacksSpace() bool {
@@ -119,7 +233,7 @@ type StageInitialModelRequest struct {
 
 func (x *StageInitialModelRequest) Reset() {
 	*x = StageInitialModelRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +245,7 @@ func (x *StageInitialModelRequest) String() string {
 func (*StageInitialModelRequest) ProtoMessage() {}
 
 func (x *StageInitialModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +258,7 @@ func (x *StageInitialModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageInitialModelRequest.ProtoReflect.Descriptor instead.
 func (*StageInitialModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageInitialModelRequest) GetStudyName() string {
@@ -170,7 +284,7 @@ type StageInitialModelResponse struct {
 
 func (x *StageInitialModelResponse) Reset() {
 	*x = StageInitialModelResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +296,7 @@ func (x *StageInitialModelResponse) String() string {
 func (*StageInitialModelResponse) ProtoMessage() {}
 
 func (x *StageInitialModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +309,7 @@ func (x *StageInitialModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageInitialModelResponse.ProtoReflect.Descriptor instead.
 func (*StageInitialModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageInitialModelResponse) GetHolder() *ModelHolder {
@@ -219,7 +333,7 @@ type FetchModelRequest struct {
 
 func (x *FetchModelRequest) Reset() {
 	*x = FetchModelRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +345,7 @@ func (x *FetchModelRequest) String() string {
 func (*FetchModelRequest) ProtoMessage() {}
 
 func (x *FetchModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +358,7 @@ func (x *FetchModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchModelRequest.ProtoReflect.Descriptor instead.
 func (*FetchModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchModelRequest) GetStudyId() uint32 {
@@ -288,7 +402,7 @@ type ModelFile struct {
 
 func (x *ModelFile) Reset() {
 	*x = ModelFile{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +414,7 @@ func (x *ModelFile) String() string {
 func (*ModelFile) ProtoMessage() {}
 
 func (x *ModelFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +427,7 @@ func (x *ModelFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelFile.ProtoReflect.Descriptor instead.
 func (*ModelFile) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModelFile) GetRound() uint64 {
@@ -351,7 +465,7 @@ type ModelFileRange struct {
 
 func (x *ModelFileRange) Reset() {
 	*x = ModelFileRange{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +477,7 @@ func (x *ModelFileRange) String() string {
 func (*ModelFileRange) ProtoMessage() {}
 
 func (x *ModelFileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +490,7 @@ func (x *ModelFileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelFileRange.ProtoReflect.Descriptor instead.
 func (*ModelFileRange) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ModelFileRange) GetStudyId() uint32 {
@@ -423,7 +537,7 @@ type ModelFileList struct {
 
 func (x *ModelFileList) Reset() {
 	*x = ModelFileList{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +549,7 @@ func (x *ModelFileList) String() string {
 func (*ModelFileList) ProtoMessage() {}
 
 func (x *ModelFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +562,7 @@ func (x *ModelFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelFileList.ProtoReflect.Descriptor instead.
 func (*ModelFileList) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModelFileList) GetFiles() []*ModelFile {
@@ -467,7 +581,7 @@ type FetchModelResponse struct {
 
 func (x *FetchModelResponse) Reset() {
 	*x = FetchModelResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +593,7 @@ func (x *FetchModelResponse) String() string {
 func (*FetchModelResponse) ProtoMessage() {}
 
 func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +606,7 @@ func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchModelResponse.ProtoReflect.Descriptor instead.
 func (*FetchModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchModelResponse) GetModel() []byte {
@@ -515,7 +629,7 @@ type FetchSegmentRequest struct {
 
 func (x *FetchSegmentRequest) Reset() {
 	*x = FetchSegmentRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +641,7 @@ func (x *FetchSegmentRequest) String() string {
 func (*FetchSegmentRequest) ProtoMessage() {}
 
 func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +654,7 @@ func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentRequest.ProtoReflect.Descriptor instead.
 func (*FetchSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchSegmentRequest) GetHash() []byte {
@@ -573,7 +687,7 @@ type FetchSegmentResponse struct {
 
 func (x *FetchSegmentResponse) Reset() {
 	*x = FetchSegmentResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +699,7 @@ func (x *FetchSegmentResponse) String() string {
 func (*FetchSegmentResponse) ProtoMessage() {}
 
 func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +712,7 @@ func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentResponse.ProtoReflect.Descriptor instead.
 func (*FetchSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchSegmentResponse) GetData() []byte {
@@ -612,7 +726,17 @@ var File_fedfence_v1_model_transfer_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\n" +
-	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"6\n" +
+	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"\x87\x01\n" +
+	"\x16UploadCandidateRequest\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
+	"\n" +
+	"study_name\x18\x03 \x01(\tR\tstudyName\x12\x1d\n" +
+	"\n" +
+	"model_hash\x18\x04 \x01(\fR\tmodelHash\"8\n" +
+	"\x17UploadCandidateResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\"6\n" +
 	"\x15CheckDiskSpaceRequest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\"9\n" +
@@ -653,13 +777,14 @@ const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\x0fobject_store_id\x18\x03 \x01(\tH\x00R\robjectStoreId\x88\x01\x01B\x12\n" +
 	"\x10_object_store_id\"*\n" +
 	"\x14FetchSegmentResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xf9\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xd7\x03\n" +
 	"\x14ModelTransferService\x12b\n" +
 	"\x11StageInitialModel\x12%.fedfence.v1.StageInitialModelRequest\x1a&.fedfence.v1.StageInitialModelResponse\x12M\n" +
 	"\n" +
 	"FetchModel\x12\x1e.fedfence.v1.FetchModelRequest\x1a\x1f.fedfence.v1.FetchModelResponse\x12S\n" +
 	"\fFetchSegment\x12 .fedfence.v1.FetchSegmentRequest\x1a!.fedfence.v1.FetchSegmentResponse\x12Y\n" +
-	"\x0eCheckDiskSpace\x12\".fedfence.v1.CheckDiskSpaceRequest\x1a#.fedfence.v1.CheckDiskSpaceResponseB\xbe\x01\n" +
+	"\x0eCheckDiskSpace\x12\".fedfence.v1.CheckDiskSpaceRequest\x1a#.fedfence.v1.CheckDiskSpaceResponse\x12\\\n" +
+	"\x0fUploadCandidate\x12#.fedfence.v1.UploadCandidateRequest\x1a$.fedfence.v1.UploadCandidateResponseB\xbe\x01\n" +
 	"\x0fcom.fedfence.v1B\x19ModelTransferServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -674,35 +799,39 @@ func file_fedfence_v1_model_transfer_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_model_transfer_service_proto_rawDescData
 }
 
-var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_v1_model_transfer_service_proto_goTypes = []any{
-	(*CheckDiskSpaceRequest)(nil),     // 0: fedfence.v1.CheckDiskSpaceRequest
-	(*CheckDiskSpaceResponse)(nil),    // 1: fedfence.v1.CheckDiskSpaceResponse
-	(*StageInitialModelRequest)(nil),  // 2: fedfence.v1.StageInitialModelRequest
-	(*StageInitialModelResponse)(nil), // 3: fedfence.v1.StageInitialModelResponse
-	(*FetchModelRequest)(nil),         // 4: fedfence.v1.FetchModelRequest
-	(*ModelFile)(nil),                 // 5: fedfence.v1.ModelFile
-	(*ModelFileRange)(nil),            // 6: fedfence.v1.ModelFileRange
-	(*ModelFileList)(nil),             // 7: fedfence.v1.ModelFileList
-	(*FetchModelResponse)(nil),        // 8: fedfence.v1.FetchModelResponse
-	(*FetchSegmentRequest)(nil),       // 9: fedfence.v1.FetchSegmentRequest
-	(*FetchSegmentResponse)(nil),      // 10: fedfence.v1.FetchSegmentResponse
-	(*ModelHolder)(nil),               // 11: fedfence.v1.ModelHolder
+	(*UploadCandidateRequest)(nil),    // 0: fedfence.v1.UploadCandidateRequest
+	(*UploadCandidateResponse)(nil),   // 1: fedfence.v1.UploadCandidateResponse
+	(*CheckDiskSpaceRequest)(nil),     // 2: fedfence.v1.CheckDiskSpaceRequest
+	(*CheckDiskSpaceResponse)(nil),    // 3: fedfence.v1.CheckDiskSpaceResponse
+	(*StageInitialModelRequest)(nil),  // 4: fedfence.v1.StageInitialModelRequest
+	(*StageInitialModelResponse)(nil), // 5: fedfence.v1.StageInitialModelResponse
+	(*FetchModelRequest)(nil),         // 6: fedfence.v1.FetchModelRequest
+	(*ModelFile)(nil),                 // 7: fedfence.v1.ModelFile
+	(*ModelFileRange)(nil),            // 8: fedfence.v1.ModelFileRange
+	(*ModelFileList)(nil),             // 9: fedfence.v1.ModelFileList
+	(*FetchModelResponse)(nil),        // 10: fedfence.v1.FetchModelResponse
+	(*FetchSegmentRequest)(nil),       // 11: fedfence.v1.FetchSegmentRequest
+	(*FetchSegmentResponse)(nil),      // 12: fedfence.v1.FetchSegmentResponse
+	(*ModelHolder)(nil),               // 13: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_model_transfer_service_proto_depIdxs = []int32{
-	11, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	5,  // 1: fedfence.v1.FetchModelRequest.file:type_name -> fedfence.v1.ModelFile
-	5,  // 2: fedfence.v1.ModelFileList.files:type_name -> fedfence.v1.ModelFile
-	2,  // 3: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
-	4,  // 4: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
-	9,  // 5: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
-	0,  // 6: fedfence.v1.ModelTransferService.CheckDiskSpace:input_type -> fedfence.v1.CheckDiskSpaceRequest
-	3,  // 7: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
-	8,  // 8: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
-	10, // 9: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
-	1,  // 10: fedfence.v1.ModelTransferService.CheckDiskSpace:output_type -> fedfence.v1.CheckDiskSpaceResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	13, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	7,  // 1: fedfence.v1.FetchModelRequest.file:type_name -> fedfence.v1.ModelFile
+	7,  // 2: fedfence.v1.ModelFileList.files:type_name -> fedfence.v1.ModelFile
+	4,  // 3: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
+	6,  // 4: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
+	11, // 5: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
+	2,  // 6: fedfence.v1.ModelTransferService.CheckDiskSpace:input_type -> fedfence.v1.CheckDiskSpaceRequest
+	0,  // 7: fedfence.v1.ModelTransferService.UploadCandidate:input_type -> fedfence.v1.UploadCandidateRequest
+	5,  // 8: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
+	10, // 9: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
+	12, // 10: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
+	3,  // 11: fedfence.v1.ModelTransferService.CheckDiskSpace:output_type -> fedfence.v1.CheckDiskSpaceResponse
+	1,  // 12: fedfence.v1.ModelTransferService.UploadCandidate:output_type -> fedfence.v1.UploadCandidateResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -714,15 +843,15 @@ func file_fedfence_v1_model_transfer_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_record_proto_init()
-	file_fedfence_v1_model_transfer_service_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fedfence_v1_model_transfer_service_proto_msgTypes[9].OneofWrappers = []any{}
+	file_fedfence_v1_model_transfer_service_proto_msgTypes[6].OneofWrappers = []any{}
+	file_fedfence_v1_model_transfer_service_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_model_transfer_service_proto_rawDesc), len(file_fedfence_v1_model_transfer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

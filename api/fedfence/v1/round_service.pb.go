@@ -675,10 +675,12 @@ func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 }
 
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// The caller repeats the request while the response has is_pending.
+	AcceptsPending bool `protobuf:"varint,2,opt,name=accepts_pending,json=acceptsPending,proto3" json:"accepts_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -718,12 +720,21 @@ func (x *CommitRequest) GetCommand() *Command {
 	return nil
 }
 
+func (x *CommitRequest) GetAcceptsPending() bool {
+	if x != nil {
+		return x.AcceptsPending
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the command was rejected.
 	Rejection *Rejection `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Set if the command was accepted: the position of its record.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Set if this call did not propose a Publish, because the leader is uploading its model to the log archive.
+	IsPending     bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +781,13 @@ func (x *CommitResponse) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *CommitResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 type HoldRequest struct {
@@ -1173,12 +1191,15 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\amembers\x18\a \x03(\v2\x13.fedfence.v1.MemberR\amembers\x125\n" +
 	"\n" +
 	"node_trust\x18< \x01(\v2\x16.fedfence.v1.NodeTrustR\tnodeTrust\x12(\n" +
-	"\x0fcluster_version\x18\x8c\x01 \x01(\rR\x0eclusterVersion\"?\n" +
+	"\x0fcluster_version\x18\x8c\x01 \x01(\rR\x0eclusterVersion\"h\n" +
 	"\rCommitRequest\x12.\n" +
-	"\acommand\x18\x01 \x01(\v2\x14.fedfence.v1.CommandR\acommand\"b\n" +
+	"\acommand\x18\x01 \x01(\v2\x14.fedfence.v1.CommandR\acommand\x12'\n" +
+	"\x0faccepts_pending\x18\x02 \x01(\bR\x0eacceptsPending\"\x81\x01\n" +
 	"\x0eCommitResponse\x124\n" +
 	"\trejection\x18\x01 \x01(\v2\x16.fedfence.v1.RejectionR\trejection\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPending\"\x8f\x01\n" +
 	"\vHoldRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

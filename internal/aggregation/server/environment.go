@@ -101,11 +101,15 @@ func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageM
 }
 
 func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
-	replica, ctx, cancel := e.ledger.startCall(ctx, e.coordinator.GetTimeouts().GetLedgerTimeout())
-	defer cancel()
 	requestID := protocol.NewID()
 	command.RequestId = requestID[:]
-	return replica.rounds.Commit(ctx, &fedfencev1.CommitRequest{Command: command})
+	for {
+		replica, callContext, cancel := e.ledger.startCall(ctx, e.coordinator.GetTimeouts().GetLedgerTimeout())
+		response, err := replica.rounds.Commit(callContext, &fedfencev1.CommitRequest{Command: command, AcceptsPending: true})
+		if cancel(); !response.GetIsPending() {
+			return response, err
+		}
+	}
 }
 
 func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {

@@ -99,3 +99,15 @@ func TestDerivationsAreDeletedOnceNoRetryExtendsThem(t *testing.T) {
 	coveringManifest = "third"
 	require.Zero(t, countFilesAt(4*derivationRetentionMs))
 }
+
+func TestReadCandidateComputesADerivationAndStoresNothing(t *testing.T) {
+	f, expected := newDerivationFixture(t), buildScalarModel(t, 16)
+	request := &fedfencev1.UploadCandidateRequest{StudyId: studyID, Round: 1, ModelHash: new(sha256.Sum256(expected))[:]}
+	actual, err := f.ReadCandidate(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.NotContains(t, f.listContents("/models"), string(expected))
+	request.ModelHash[0]++
+	_, err = f.ReadCandidate(t.Context(), request)
+	require.Error(t, err)
+}

@@ -245,7 +245,7 @@ func (s *Store) repairModels(ctx context.Context, study *fedfencev1.Study, model
 
 func (s *Store) forEachAbsentModel(ctx context.Context, study *fedfencev1.Study, models []committedModel, fetch func(context.Context, committedModel) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(min(1+maxParallelFetchBytes/getModelSize(study), maxParallelFetches))
+	group.SetLimit(min(1+maxParallelFetchBytes/GetModelSize(study), maxParallelFetches))
 	for _, model := range models {
 		if groupCtx.Err() != nil {
 			break
@@ -280,5 +280,5 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 	}
 }
 
-// getModelSize estimates the bytes of a study's model.
-func getModelSize(study *fedfencev1.Study) int { return 4*int(study.GetParameterCount()) + 1 }
+// GetModelSize estimates the bytes of a study's model.
+func GetModelSize(study *fedfencev1.Study) int { return 4*int(study.GetParameterCount()) + 1 }

@@ -1,11 +1,13 @@
 package modelstore
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // StageModel makes a candidate of an open round durable. For an ended round it
@@ -95,4 +97,25 @@ func (s *Store) StageInitialModel(studyName string, model []byte) error {
 		return fmt.Errorf("stage initial model for study %.80q: %w", studyName, err)
 	}
 	return nil
+}
+
+// ReadCandidate returns a staged model for the log archive, which must keep it unreadable until its record commits.
+func (s *Store) ReadCandidate(ctx context.Context, request *fedfencev1.UploadCandidateRequest) ([]byte, error) {
+	version := &fedfencev1.Version{StudyId: request.GetStudyId(), Round: request.GetRound(), ModelHash: request.GetModelHash()}
+	if name := request.GetStudyName(); name != "" {
+		return s.readStoredModel(committedModel{version, s.config.FS.PathJoin(s.getInitialDirectory(), formatInitialName(name, request.GetModelHash()))})
+	}
+	study := s.findStudy(request.GetStudyId())
+	if err := checkRoundIsOpen(study, request.GetRound()); err != nil {
+		return nil, err
+	}
+	version.Number, version.Charge = study.GetLastRound().GetParentVersion()+1, tensor.NewRoundFormat(study).Charge
+	model, err := s.readStoredModel(s.locateModel(study, version))
+	if !errors.Is(err, ErrMissing) {
+		return model, err
+	}
+	return DeriveModel(s.config.FS, s.config.Directory, study, version, func() ([]byte, error) {
+		parent, _, err := s.ReadModel(ctx, study.GetId(), version.GetNumber()-1)
+		return parent, err
+	})
 }

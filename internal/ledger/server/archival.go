@@ -21,6 +21,7 @@ func (s *server) openArchiver(ctx context.Context) (*archiving.Archiver, error) 
 	}
 	return archiving.Open(ctx, archiving.Config{
 		Node: s.node, Replica: s.replica, AccessLogs: logs, RunWithSegments: s.history.RunWithSegments, CommitAsCaller: s.commitAsCaller,
+		ReadCandidate: s.models.ReadCandidate,
 		ReadModel: func(ctx context.Context, studyID uint32, version uint64) (model []byte, err error) {
 			err = s.history.RunWithSegments(ctx, func() (err error) {
 				model, _, err = s.models.ReadModel(ctx, studyID, version)

@@ -78,6 +78,9 @@ func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequ
 	default:
 		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "command must be acquire_epoch, open_round, publish or abort_round")
 	}
+	if request.GetAcceptsPending() && s.isPublicationPending(ctx, request.GetCommand().GetPublish()) {
+		return &fedfencev1.CommitResponse{IsPending: true}, nil
+	}
 	result, err := s.proposeAsCaller(ctx, request.GetCommand())
 	if err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 		if create.ModelHolders, err = s.history.StageOnMajority(ctx, staging); err != nil {
 			return nil, err
 		}
+		s.awaitInitialModelUpload(ctx, create, len(file))
 	}
 	result, err := s.proposeAsCaller(ctx, command)
 	if err != nil {

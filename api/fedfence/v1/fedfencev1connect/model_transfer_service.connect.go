@@ -45,6 +45,9 @@ const (
 	// ModelTransferServiceCheckDiskSpaceProcedure is the fully-qualified name of the
 	// ModelTransferService's CheckDiskSpace RPC.
 	ModelTransferServiceCheckDiskSpaceProcedure = "/fedfence.v1.ModelTransferService/CheckDiskSpace"
+	// ModelTransferServiceUploadCandidateProcedure is the fully-qualified name of the
+	// ModelTransferService's UploadCandidate RPC.
+	ModelTransferServiceUploadCandidateProcedure = "/fedfence.v1.ModelTransferService/UploadCandidate"
 )
 
 // ModelTransferServiceClient is a client for the fedfence.v1.ModelTransferService service.
@@ -60,6 +63,8 @@ type ModelTransferServiceClient interface {
 	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
 	// CheckDiskSpace tells whether the called replica could store a model without its disk reserve.
 	CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error)
+	// UploadCandidate asks the leader to upload a staged model to the log archive, and waits briefly for that upload.
+	UploadCandidate(context.Context, *v1.UploadCandidateRequest) (*v1.UploadCandidateResponse, error)
 }
 
 // NewModelTransferServiceClient constructs a client for the fedfence.v1.ModelTransferService
@@ -97,6 +102,12 @@ func NewModelTransferServiceClient(httpClient connect.HTTPClient, baseURL string
 			connect.WithSchema(modelTransferServiceMethods.ByName("CheckDiskSpace")),
 			connect.WithClientOptions(opts...),
 		),
+		uploadCandidate: connect.NewClient[v1.UploadCandidateRequest, v1.UploadCandidateResponse](
+			httpClient,
+			baseURL+ModelTransferServiceUploadCandidateProcedure,
+			connect.WithSchema(modelTransferServiceMethods.ByName("UploadCandidate")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -106,6 +117,7 @@ type modelTransferServiceClient struct {
 	fetchModel        *connect.Client[v1.FetchModelRequest, v1.FetchModelResponse]
 	fetchSegment      *connect.Client[v1.FetchSegmentRequest, v1.FetchSegmentResponse]
 	checkDiskSpace    *connect.Client[v1.CheckDiskSpaceRequest, v1.CheckDiskSpaceResponse]
+	uploadCandidate   *connect.Client[v1.UploadCandidateRequest, v1.UploadCandidateResponse]
 }
 
 // StageInitialModel calls fedfence.v1.ModelTransferService.StageInitialModel.
@@ -144,6 +156,15 @@ func (c *modelTransferServiceClient) CheckDiskSpace(ctx context.Context, req *v1
 	return nil, err
 }
 
+// UploadCandidate calls fedfence.v1.ModelTransferService.UploadCandidate.
+func (c *modelTransferServiceClient) UploadCandidate(ctx context.Context, req *v1.UploadCandidateRequest) (*v1.UploadCandidateResponse, error) {
+	response, err := c.uploadCandidate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ModelTransferServiceHandler is an implementation of the fedfence.v1.ModelTransferService service.
 type ModelTransferServiceHandler interface {
 	// StageInitialModel fsyncs a candidate for version 0 of a study on the called replica.
@@ -157,6 +178,8 @@ type ModelTransferServiceHandler interface {
 	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
 	// CheckDiskSpace tells whether the called replica could store a model without its disk reserve.
 	CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error)
+	// UploadCandidate asks the leader to upload a staged model to the log archive, and waits briefly for that upload.
+	UploadCandidate(context.Context, *v1.UploadCandidateRequest) (*v1.UploadCandidateResponse, error)
 }
 
 // NewModelTransferServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -190,6 +213,12 @@ func NewModelTransferServiceHandler(svc ModelTransferServiceHandler, opts ...con
 		connect.WithSchema(modelTransferServiceMethods.ByName("CheckDiskSpace")),
 		connect.WithHandlerOptions(opts...),
 	)
+	modelTransferServiceUploadCandidateHandler := connect.NewUnaryHandlerSimple(
+		ModelTransferServiceUploadCandidateProcedure,
+		svc.UploadCandidate,
+		connect.WithSchema(modelTransferServiceMethods.ByName("UploadCandidate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.ModelTransferService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ModelTransferServiceStageInitialModelProcedure:
@@ -200,6 +229,8 @@ func NewModelTransferServiceHandler(svc ModelTransferServiceHandler, opts ...con
 			modelTransferServiceFetchSegmentHandler.ServeHTTP(w, r)
 		case ModelTransferServiceCheckDiskSpaceProcedure:
 			modelTransferServiceCheckDiskSpaceHandler.ServeHTTP(w, r)
+		case ModelTransferServiceUploadCandidateProcedure:
+			modelTransferServiceUploadCandidateHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -223,4 +254,8 @@ func (UnimplementedModelTransferServiceHandler) FetchSegment(context.Context, *v
 
 func (UnimplementedModelTransferServiceHandler) CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.CheckDiskSpace is not implemented"))
+}
+
+func (UnimplementedModelTransferServiceHandler) UploadCandidate(context.Context, *v1.UploadCandidateRequest) (*v1.UploadCandidateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.UploadCandidate is not implemented"))
 }

@@ -5,7 +5,8 @@
 //	leader                           the operator's leader preference, if there is one
 //	records/LAST-FIRST-TREEHASH      a pack: about PackBytes of consecutive records
 //	tail/LAST-FIRST-TREEHASH         the records of one moment, until a pack has them
-//	models/HH/SHA256                 a model, written before any record that names it
+//	models/HH/SHA256                 a model, written before any record that names it, or its reference to a candidate
+//	candidates/RANDOM                a model that was uploaded before its command, under a key that only such a reference has
 //	lost-models/SHA256               marks a model of which the source had no copy
 //	access/NODE/ROLE/FILE/LAST-FIRST bytes of a file of a node's access log
 //	heartbeats/TERM                  the latest Heartbeat of that term's leader

@@ -29,9 +29,13 @@ func (w *Writer) MarkModelLost(ctx context.Context, hash protocol.Hash) error {
 	return w.WriteObject(ctx, getLossName(hash), nil)
 }
 
-// CheckModel is CheckObject for a model.
+// CheckModel is CheckObject for a model, and for the candidate that it refers to.
 func (a *Archive) CheckModel(ctx context.Context, hash protocol.Hash) error {
-	return a.CheckObject(ctx, getModelName(hash))
+	content, err := a.getContent(ctx, getModelName(hash))
+	if candidateName, _, isReference := parseReference(content); isReference {
+		return a.CheckObject(ctx, candidateName)
+	}
+	return err
 }
 
 // ListModels returns the set of models that have an object, intact or not.
@@ -48,7 +52,7 @@ func (a *Archive) ListModels(ctx context.Context) (map[protocol.Hash]bool, error
 
 // ReadModel returns a verified model, or ErrLost for one that has only the mark of MarkModelLost.
 func (r *Reader) ReadModel(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-	model, err := r.ReadObject(ctx, getModelName(hash))
+	model, err := r.readModelObject(ctx, getModelName(hash))
 	if err == nil && sha256.Sum256(model) != hash {
 		return nil, r.markDamaged(getModelName(hash), errors.New("content does not match the hash in its name"))
 	}

@@ -93,15 +93,23 @@ func (r *Reader) IsBackup() bool { return r.writerKey == nil }
 
 // WriteObject encrypts data, and creates or replaces the object.
 func (w *Writer) WriteObject(ctx context.Context, name string, data []byte) error {
+	content, err := w.encryptContent(name, data)
+	if err != nil {
+		return err
+	}
+	return w.putContent(ctx, name, content)
+}
+
+func (w *Writer) encryptContent(name string, data []byte) ([]byte, error) {
 	info, tag := w.getEncryptionInfo(name), backupTag
 	ciphertext, err := w.key.EncryptMessage(info, data)
 	if err != nil {
-		return fmt.Errorf("encrypt object %s: %w", name, err)
+		return nil, fmt.Errorf("encrypt object %s: %w", name, err)
 	}
 	if w.writerKey != nil {
 		tag = w.writerKey.ComputeTag(info, ciphertext)
 	}
-	return w.putContent(ctx, name, append(ciphertext, tag...))
+	return append(ciphertext, tag...), nil
 }
 
 // ReadObject returns the data of WriteObject.
@@ -110,6 +118,10 @@ func (r *Reader) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.decryptContent(name, content)
+}
+
+func (r *Reader) decryptContent(name string, content []byte) ([]byte, error) {
 	info, ciphertext := r.getEncryptionInfo(name), content[:max(len(content)-archivekey.TagSize, 0)]
 	if !r.IsBackup() && !hmac.Equal(content[len(ciphertext):], r.writerKey.ComputeTag(info, ciphertext)) {
 		return nil, r.markDamaged(name, errors.New("no ledger of the cluster has written it"))

@@ -13,7 +13,8 @@ import (
 // content's SHA-256 as additional data. One that was written at cluster version 2 is only the content.
 const encryptedHeader = "fedfence/object/1\n"
 
-func newCipher(key []byte) (cipher.AEAD, error) {
+// NewCipher returns AES-GCM with a random nonce, which begins each ciphertext.
+func NewCipher(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
@@ -26,7 +27,7 @@ func (b *bucket) encryptObject(hash [sha256.Size]byte, content []byte) ([]byte, 
 	if len(keys) == 0 {
 		return nil, errors.New("ledger has no archive key")
 	}
-	aead, err := newCipher(keys[len(keys)-1].GetKey())
+	aead, err := NewCipher(keys[len(keys)-1].GetKey())
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +41,7 @@ func (b *bucket) decryptObject(hash [sha256.Size]byte, object []byte) (content [
 		return object, false, sha256.Sum256(object) == hash
 	}
 	for _, key := range slices.Backward(b.listKeys()) {
-		aead, err := newCipher(key.GetKey())
+		aead, err := NewCipher(key.GetKey())
 		if err == nil {
 			content, err = aead.Open(nil, nil, ciphertext, hash[:])
 		}

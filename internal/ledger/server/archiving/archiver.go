@@ -51,6 +51,8 @@ type Config struct {
 	RunWithSegments func(ctx context.Context, read func() error) error
 	// ReadModel returns logarchive.ErrLost if no replica and no object store has the model.
 	ReadModel func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
+	// ReadCandidate returns a model that is staged on this replica.
+	ReadCandidate func(context.Context, *fedfencev1.UploadCandidateRequest) ([]byte, error)
 	// CommitAsCaller commits a command in the name of the caller's credential, and returns a rejection as an error.
 	CommitAsCaller func(context.Context, *fedfencev1.Command) (*fedfencev1.Record, error)
 }
@@ -67,6 +69,8 @@ type Archiver struct {
 
 	// storedPosition is the archive's end as this leader last found it, or nil. It is below the announced position after a loss or a change of location.
 	storedPosition atomic.Pointer[uint64]
+	// currentSession is nil unless this replica leads, and has found the archive reachable.
+	currentSession atomic.Pointer[session]
 	lag            lagMeter
 	failures       failureTable
 }

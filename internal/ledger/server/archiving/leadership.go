@@ -67,7 +67,7 @@ func (l *leadership) runSessions(ctx context.Context) {
 		err := s.runUntilFailure(ctx, needsListing)
 		l.failures.reportResult(ctx, sessionTask, err)
 		l.failures.clearErrors(writeTask, heartbeatTask, maintenanceTask)
-		if s.hasCaughtUp {
+		if s.hasCaughtUp.Load() {
 			needsListing, delay = errors.Is(err, logarchive.ErrDamaged), minRetryDelay
 		}
 		_ = timeutil.Sleep(ctx, delay)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,7 +76,6 @@ func (s *session) writePack(ctx context.Context, batch logarchive.Batch) error {
 func (s *session) writeTail(ctx context.Context, group *errgroup.Group) error {
 	slots, earlierModels := semaphore.NewWeighted(maxTailWriteCount), make(chan error, 1)
 	earlierModels <- nil
-	var lastWriteNs atomic.Int64
 	for position := s.getConfirmedPosition(); ; {
 		if err := errors.Join(slots.Acquire(ctx, 1), s.ledger.WaitForPosition(ctx, position+1)); err != nil {
 			return err
@@ -96,11 +94,11 @@ func (s *session) writeTail(ctx context.Context, group *errgroup.Group) error {
 				return err
 			}
 			startTime := time.Now()
-			defer func() { lastWriteNs.Store(int64(time.Since(startTime))) }()
+			defer func() { s.lastTailWriteNs.Store(int64(time.Since(startTime))) }()
 			return s.writeTailObject(ctx, batch)
 		})
 		// Evenly spaced writes leave a slot for the next record.
-		interval := min(time.Duration(lastWriteNs.Load()), minAttemptTimeout) / maxTailWriteCount
+		interval := min(time.Duration(s.lastTailWriteNs.Load()), minAttemptTimeout) / maxTailWriteCount
 		_ = timeutil.Sleep(ctx, max(interval, minTailInterval))
 	}
 }
@@ -123,6 +121,7 @@ type modelReference struct {
 	studyID uint32
 	version uint64
 	hash    protocol.Hash
+	round   roundKey
 }
 
 // listModels omits rollbacks, whose models are those of earlier versions.
@@ -133,9 +132,10 @@ func listModels(batch logarchive.Batch) (models []modelReference, err error) {
 			return nil, err
 		}
 		if create := record.GetCommand().GetCreateStudy(); create != nil {
-			models = append(models, modelReference{record.GetStudyId(), 0, protocol.Hash(create.GetModelHash())})
+			models = append(models, modelReference{record.GetStudyId(), 0, protocol.Hash(create.GetModelHash()), roundKey{studyName: create.GetName()}})
 		} else if publish := record.GetCommand().GetPublish(); publish != nil {
-			models = append(models, modelReference{publish.GetStudyId(), publish.GetParentVersion() + 1, protocol.Hash(publish.GetModelHash())})
+			round := roundKey{studyID: publish.GetStudyId(), round: publish.GetRound()}
+			models = append(models, modelReference{publish.GetStudyId(), publish.GetParentVersion() + 1, protocol.Hash(publish.GetModelHash()), round})
 		}
 	}
 	return models, nil
@@ -155,11 +155,26 @@ func (s *session) writeModel(ctx context.Context, reference modelReference) erro
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	model, err := s.config.ReadModel(ctx, reference.studyID, reference.version)
+	if candidate := s.candidates.takeCandidate(reference); candidate != nil {
+		return s.retryWrite(ctx, 0, func(ctx context.Context) error { return s.writer.CommitCandidate(ctx, candidate) })
+	}
+	model, err := s.readModel(ctx, reference)
 	if errors.Is(err, logarchive.ErrLost) {
 		return s.retryWrite(ctx, 0, func(ctx context.Context) error { return s.writer.MarkModelLost(ctx, reference.hash) })
 	} else if err != nil {
 		return fmt.Errorf("read the model of study %d, version %d: %w", reference.studyID, reference.version, err)
 	}
 	return s.retryWrite(ctx, len(model), func(ctx context.Context) error { return s.writer.WriteModel(ctx, model) })
+}
+
+// readModel repeats a failed read for minAttemptTimeout, so that the session continues. A leader outside the
+// majority that staged a model applies its record first, and the peers refuse the model until they have too.
+func (s *session) readModel(ctx context.Context, reference modelReference) (model []byte, err error) {
+	_ = retryUntilTimeout(ctx, minAttemptTimeout, func() error {
+		if model, err = s.config.ReadModel(ctx, reference.studyID, reference.version); errors.Is(err, logarchive.ErrLost) {
+			return nil
+		}
+		return err
+	})
+	return model, err
 }

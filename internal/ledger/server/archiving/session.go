@@ -25,7 +25,10 @@ type session struct {
 	leaseEndTime atomic.Pointer[time.Time]
 	// tailObjectCount and tailBytes estimate the records that no pack has, and only trigger a pass of maintainPacks, which measures both.
 	tailObjectCount, tailBytes atomic.Int64
-	hasCaughtUp                bool
+	hasCaughtUp                atomic.Bool
+	// lastTailWriteNs is the duration of the latest write of a tail object.
+	lastTailWriteNs atomic.Int64
+	candidates      *candidateUploads
 
 	mutex sync.Mutex
 	// confirmedPosition is the end of the stored records.
@@ -47,6 +50,9 @@ func (s *session) runUntilFailure(ctx context.Context, needsListing bool) (err e
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	s.candidates = newCandidateUploads(ctx, s.writer, s.config.ReadCandidate, s.config.Node.Logger)
+	s.currentSession.Store(s)
+	defer s.currentSession.Store(nil)
 	group.Go(func() (err error) {
 		for err == nil && timeutil.Sleep(ctx, time.Until(*s.leaseEndTime.Load())-logarchive.FenceLease*3/4) == nil {
 			err = s.renewLease(ctx)
@@ -57,7 +63,8 @@ func (s *session) runUntilFailure(ctx context.Context, needsListing bool) (err e
 		if err := s.catchUpArchive(ctx, needsListing); err != nil {
 			return err
 		}
-		s.hasCaughtUp, s.needsFullCopy = true, false
+		s.hasCaughtUp.Store(true)
+		s.needsFullCopy = false
 		group.Go(func() error { return s.writeHeartbeats(ctx) })
 		group.Go(func() error { return s.maintainPacks(ctx) })
 		return s.writeTail(ctx, group)

@@ -66,6 +66,12 @@ func (f *failureTable) getError() error {
 	return cmp.Or(f.errors[:]...)
 }
 
+func (f *failureTable) getTaskError(source task) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.errors[source]
+}
+
 // GetStatus describes the archive from local state.
 func (a *Archiver) GetStatus() *fedfencev1.LogArchiveStatus {
 	status := &fedfencev1.LogArchiveStatus{State: a.ledger.GetState().LogArchive, ArchivedPosition: a.getArchivedPosition()}

@@ -80,11 +80,10 @@ func (m *Maintainer) ReplicateRollback(ctx context.Context, studyID uint32, vers
 }
 
 // storeOnMajority calls store for every voter, and returns the results of the first majority that succeeds.
+// The other calls continue until ctx ends, because the leader needs an initial model for the log archive.
 func (m *Maintainer) storeOnMajority(
 	ctx context.Context, description string, store func(context.Context, *fedfencev1.Member) (*fedfencev1.ModelHolder, error),
 ) ([]*fedfencev1.ModelHolder, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	type reply struct {
 		holder *fedfencev1.ModelHolder
 		err    error

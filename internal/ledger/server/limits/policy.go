@@ -154,6 +154,7 @@ var Policies = map[string]Policy{
 
 	rpc.ModelTransferServiceStageInitialModelProcedure: {Lane: StagingLane, Roles: ledgers, MaxRequestBytes: ModelRequestBytes, Timeout: TransferTimeout},
 	rpc.ModelTransferServiceCheckDiskSpaceProcedure:    {Lane: NodeLane, Roles: ledgers, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout, ServedWhileRecovering: true},
+	rpc.ModelTransferServiceUploadCandidateProcedure:   {Lane: NodeLane, Roles: ledgers, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout},
 	rpc.ModelTransferServiceFetchSegmentProcedure:      {Lane: TransferLane, Roles: ledgers, MaxRequestBytes: SmallRequestBytes, Timeout: ShortTimeout, ServedWhileRecovering: true},
 	rpc.ModelTransferServiceFetchModelProcedure:        {Lane: TransferLane, Roles: ledgers, MaxRequestBytes: SmallRequestBytes, Timeout: TransferTimeout, ServedWhileRecovering: true},
 }
