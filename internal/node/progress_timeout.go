@@ -37,12 +37,24 @@ type ProgressClient struct{ Client *http.Client }
 
 // Do implements connect.HTTPClient.
 func (c ProgressClient) Do(request *http.Request) (*http.Response, error) {
+	return sendWithProgress(request, c.Client.Do)
+}
+
+// ProgressTransport is ProgressClient for a library that takes a transport.
+type ProgressTransport struct{ http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (t ProgressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return sendWithProgress(request, t.RoundTripper.RoundTrip)
+}
+
+func sendWithProgress(request *http.Request, send func(*http.Request) (*http.Response, error)) (*http.Response, error) {
 	recordProgress, isTimed := request.Context().Value(progressKey{}).(func())
 	if isTimed && request.Body != nil && request.Body != http.NoBody {
 		request = request.WithContext(request.Context())
 		request.Body = progressBody{chunkedBody{request.Body}, recordProgress}
 	}
-	response, err := c.Client.Do(request)
+	response, err := send(request)
 	if isTimed && err == nil {
 		response.Body = progressBody{response.Body, recordProgress}
 	}

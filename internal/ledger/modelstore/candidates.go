@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -12,7 +13,7 @@ import (
 // extends them instead of sending the sum again, which would not fit within a hold.
 const derivationRetentionMs = 60_000
 
-// openCandidates holds what this process has staged for open rounds. A Publish counts no earlier process as a holder.
+// openCandidates holds the files of open rounds. Those of an earlier process have no manifest, because no Publish counts it as a holder.
 type openCandidates struct {
 	// mutex is held from the decision to delete a file until its deletion, so a later registration writes it again.
 	mutex  sync.Mutex
@@ -32,14 +33,14 @@ type roundCandidates struct {
 }
 
 // registerCandidate must precede the write of path, and any check of the files that it depends on.
-func (s *Store) registerCandidate(key roundKey, path string, manifest []byte) {
+func (s *Store) registerCandidate(key roundKey, path string, manifests ...[]byte) {
 	s.candidates.mutex.Lock()
 	defer s.candidates.mutex.Unlock()
 	if s.candidates.rounds[key] == nil {
 		s.candidates.rounds[key] = &roundCandidates{manifests: make(map[string][][]byte)}
 	}
 	round := s.candidates.rounds[key]
-	round.manifests[path], round.derivationExpiryMs = append(round.manifests[path], manifest), 0
+	round.manifests[path], round.derivationExpiryMs = append(round.manifests[path], manifests...), 0
 }
 
 // ManifestCheck reports whether the round is open, and no later entry can publish manifest in it.
@@ -78,4 +79,26 @@ func (r *roundCandidates) listObsoletePaths(timeMs int64, isPublishable func(man
 		return slices.DeleteFunc(paths, isDerivation)
 	}
 	return paths
+}
+
+// RegisterInheritedCandidates makes the candidates that an earlier process staged for open rounds obsolete, unless they are staged again.
+// Call it only after the ledger has applied this replica's current incarnation: from that entry on, no Publish can count an earlier one as a holder.
+func (s *Store) RegisterInheritedCandidates() error {
+	for _, study := range s.config.Ledger.ListStudies() {
+		key := roundKey{study.GetId(), study.GetLastRound().GetNumber()}
+		if checkRoundIsOpen(study, key.round) != nil {
+			continue
+		}
+		directory := s.getRoundDirectory(key.studyID, key.round)
+		names, err := listFiles(s.config.FS, directory)
+		if err != nil {
+			return fmt.Errorf("list candidates of study %d, round %d: %w", key.studyID, key.round, err)
+		}
+		for _, name := range names {
+			if round, _ := parseRound(name); round == key.round {
+				s.registerCandidate(key, s.config.FS.PathJoin(directory, name))
+			}
+		}
+	}
+	return nil
 }

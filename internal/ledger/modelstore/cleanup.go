@@ -60,7 +60,7 @@ func (s *Store) cleanInitialModels(study *fedfencev1.Study) error {
 }
 
 // cleanRounds cleans the ended rounds first to last, which share a directory.
-// It is incomplete if it keeps derivations, because their published model is not stored.
+// It is incomplete if it keeps derivations, because they define a published model that is not stored.
 func (s *Store) cleanRounds(studyID uint32, first, last uint64) (isComplete bool, err error) {
 	isComplete = true
 	err = s.deleteFiles(s.getRoundDirectory(studyID, first), func(name string) (bool, error) {
@@ -73,8 +73,10 @@ func (s *Store) cleanRounds(studyID uint32, first, last uint64) (isComplete bool
 			return false, nil // The file may be a published model, and later rounds must be cleaned.
 		}
 		if published.version != nil && strings.HasSuffix(name, derivationSuffix) {
-			if isStored, err := s.ensureStored(published); !isStored {
-				isComplete = false
+			if isStored, err := s.ensureStored(published); !isStored && (err != nil || s.hasDerivation(published)) {
+				if isComplete = false; err == nil {
+					s.setMissing(published, true) // RetryMissingModels fetches it, even if the object store has it.
+				}
 				return false, err
 			}
 		}

@@ -48,6 +48,17 @@ func listDerivations(fileSystem vfs.FS, directory string, round uint64) (derivat
 	return files, err
 }
 
+// findDerivation returns -1 if no file defines the model at modelPath.
+func (f derivationFiles) findDerivation(modelPath string) (index int) {
+	return slices.IndexFunc(f.paths, func(path string) bool { return strings.HasPrefix(path, modelPath) })
+}
+
+// hasDerivation reports whether a local derivation may define model. It is true after an error.
+func (s *Store) hasDerivation(model committedModel) bool {
+	files, err := listDerivations(s.config.FS, s.config.FS.PathDir(model.path), model.version.GetRound())
+	return err != nil || files.findDerivation(model.path) >= 0
+}
+
 func (f derivationFiles) readDerivation(path string) (*fedfencev1.ModelDerivation, error) {
 	derivation := new(fedfencev1.ModelDerivation)
 	data, err := readFile(f.fs, path, MaxDerivationBytes)
@@ -141,7 +152,7 @@ func DeriveModel(fileSystem vfs.FS, directory string, study *fedfencev1.Study, v
 	layout := Store{config: Config{FS: fileSystem, Directory: directory}}
 	modelPath := layout.getRoundPath(study.GetId(), version.GetRound(), version.GetModelHash())
 	files, err := listDerivations(fileSystem, fileSystem.PathDir(modelPath), version.GetRound())
-	index := slices.IndexFunc(files.paths, func(path string) bool { return strings.HasPrefix(path, modelPath) })
+	index := files.findDerivation(modelPath)
 	if err != nil {
 		return nil, err
 	} else if index < 0 {

@@ -123,7 +123,8 @@ func (s *Store) storeFetchedModel(model committedModel, data []byte) error {
 // repairModel replaces the local copy, unless an intact object suffices. checkInterval is that of
 // objectstore.Store.CheckObject. A lost model is counted and is not an error: it must not block the promotion of a learner.
 func (s *Store) repairModel(ctx context.Context, model committedModel, checkInterval time.Duration) error {
-	if !s.needsLocalCopy(model) {
+	// A derivation may include a revoked update, and only a local copy lets the cleanup delete it.
+	if !s.needsLocalCopy(model) && !s.hasDerivation(model) {
 		if found, err := s.hasObject(ctx, model, checkInterval); err != nil {
 			return err
 		} else if found {

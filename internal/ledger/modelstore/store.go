@@ -22,7 +22,7 @@
 //     either refused or visible to the cleanup of its round.
 //
 // The package starts no background work and reads no clock: its owner calls
-// PrepareDirectories, DeleteEndedCandidates, DeleteObsoleteCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
+// PrepareDirectories, DeleteEndedCandidates, RegisterInheritedCandidates, DeleteObsoleteCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
 // CheckFiles, ArchiveModels, UploadModels and SaveProgress.
 package modelstore
 

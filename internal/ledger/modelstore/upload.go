@@ -94,6 +94,12 @@ func (s *Store) uploadModel(ctx context.Context, model committedModel, isEvicted
 	if err != nil || !isEvicted {
 		return err
 	}
+	// The cleanup would keep the derivations of a model without a local copy.
+	if round := model.version.GetRound(); s.hasDerivation(model) {
+		if _, err := s.cleanRounds(model.version.GetStudyId(), round, round); err != nil {
+			return err
+		}
+	}
 	return errors.Join(s.config.FS.Remove(model.path), durablevfs.SyncDirectory(s.config.FS, s.config.FS.PathDir(model.path)))
 }
 

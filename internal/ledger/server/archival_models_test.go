@@ -26,9 +26,11 @@ func (c *testCluster) buildLargeModel(value float32) []byte {
 	return model
 }
 
-func (c *testCluster) createLargeStudy() {
+func (c *testCluster) createLargeStudy() { c.createStudyWithModel(c.buildLargeModel(0)) }
+
+func (c *testCluster) createStudyWithModel(model []byte) {
 	request := c.newStudyRequest()
-	request.InitialModel = c.buildLargeModel(0)
+	request.InitialModel = model
 	study := callWithRetries(c, c.connectAs(pki.RoleResearcher, 0).CreateStudy, request).GetStudy()
 	c.config = study.GetConfig()
 	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, study.GetPendingTerms().GetHash())

@@ -16,6 +16,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 const maxErrorBodyBytes = 64 << 10
@@ -33,14 +35,17 @@ func newBucketBackend(s Settings) (*bucketBackend, error) {
 	if s.Bucket == "" || s.AccessKeyID == "" || s.SecretAccessKey == "" {
 		return nil, errors.New("bucket, access_key_id and secret_access_key are required")
 	}
-	isSecure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(isSecure)
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
+	return newBackendWithTransport(s, endpoint, transport)
+}
+
+func newBackendWithTransport(s Settings, endpoint *url.URL, transport http.RoundTripper) (*bucketBackend, error) {
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s.AccessKeyID, s.SecretAccessKey, ""), Secure: isSecure, Region: s.Region,
-		Transport:  notFoundValidator{transport},
+		Creds: credentials.NewStaticV4(s.AccessKeyID, s.SecretAccessKey, ""), Secure: endpoint.Scheme == "https", Region: s.Region,
+		Transport:  notFoundValidator{node.ProgressTransport{RoundTripper: transport}},
 		MaxRetries: 1, // The callers retry, and may have another source.
 	})
 	return &bucketBackend{s, client}, err
@@ -90,7 +95,7 @@ func (b *bucketBackend) describeError(operation, name string, err error) error {
 
 // getBytes returns the errors of minio-go.
 func (b *bucketBackend) getBytes(ctx context.Context, name string, maxSizeBytes int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := node.WithProgressTimeout(ctx, transferTimeout)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if maxSizeBytes < MaxObjectBytes {
@@ -110,7 +115,7 @@ func (b *bucketBackend) GetObject(ctx context.Context, name string) ([]byte, err
 }
 
 func (b *bucketBackend) PutObject(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := node.WithProgressTimeout(ctx, transferTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	info, err := b.client.PutObject(ctx, b.Bucket, name, bytes.NewReader(data), int64(len(data)), options)
@@ -121,7 +126,7 @@ func (b *bucketBackend) PutObject(ctx context.Context, name string, data []byte)
 }
 
 func (b *bucketBackend) DeleteObject(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := node.WithProgressTimeout(ctx, transferTimeout)
 	defer cancel()
 	return ignoreAbsence(b.describeError("delete", name, b.client.RemoveObject(ctx, b.Bucket, name, minio.RemoveObjectOptions{})))
 }

@@ -33,7 +33,8 @@ const (
 	// FullReadInterval is the mean time between two downloads of an object by CheckObject.
 	FullReadInterval = 30 * 24 * time.Hour
 	defaultLocalDays = 30
-	transferTimeout  = 2 * time.Minute
+	// transferTimeout bounds the time without progress, so a slow link can carry an object of any size.
+	transferTimeout = 2 * time.Minute
 	// MaxObjectBytes exceeds the largest model and the largest segment.
 	MaxObjectBytes = 1 << 30
 )

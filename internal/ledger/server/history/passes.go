@@ -144,7 +144,7 @@ func (m *Maintainer) deleteAbandonedModels() error {
 	}) {
 		return nil
 	}
-	err := m.models.DeleteAbandonedInitialModels()
+	err := errors.Join(m.models.DeleteAbandonedInitialModels(), m.models.RegisterInheritedCandidates())
 	m.abandonedDeleted = err == nil
 	return err
 }

@@ -1,6 +1,6 @@
 package history
 
-// An accepted loss replaces the answer of a member that is down, so it must end once any member has a copy again.
+// An accepted loss replaces the answer of a member that is down, so it must end once any member or the object store has a copy again.
 
 import (
 	"cmp"
@@ -41,9 +41,9 @@ func (m *Maintainer) recordAllRepairs(ctx context.Context) error {
 	return nil
 }
 
-// recordSegmentRepair does nothing unless the loss of the segment is accepted and the local copy is intact.
+// recordSegmentRepair does nothing unless the loss of the segment is accepted and the local copy or its object is intact.
 func (m *Maintainer) recordSegmentRepair(ctx context.Context, reference segment.Reference) error {
-	if !m.ledger.GetState().AcceptedLosses[statemachine.HistoryItem{Hash: reference.Hash}] || !m.hasIntactSegment(reference) {
+	if !m.ledger.GetState().AcceptedLosses[statemachine.HistoryItem{Hash: reference.Hash}] || !m.hasIntactSegment(ctx, reference) {
 		return nil
 	}
 	firstModels, err := m.ledger.ListModelSegments()
@@ -59,25 +59,33 @@ func (m *Maintainer) recordSegmentRepair(ctx context.Context, reference segment.
 
 // recordModelRepair is recordSegmentRepair for a model.
 func (m *Maintainer) recordModelRepair(ctx context.Context, studyID uint32, version uint64) error {
-	if !m.ledger.GetState().IsModelLossAccepted(studyID, version) || !m.hasIntactModel(studyID, version) {
+	if !m.ledger.GetState().IsModelLossAccepted(studyID, version) || !m.hasIntactModel(ctx, studyID, version) {
 		return nil
 	}
 	return m.commitRepair(ctx, &fedfencev1.HistoryLoss{Repaired: true, Models: []*fedfencev1.LostModel{{StudyId: studyID, Version: version}}})
 }
 
-func (m *Maintainer) hasIntactSegment(reference segment.Reference) bool {
-	if !m.ledger.GetSegmentStore().HasSegment(reference.Hash) {
+func (m *Maintainer) hasIntactSegment(ctx context.Context, reference segment.Reference) bool {
+	if m.ledger.GetSegmentStore().HasSegment(reference.Hash) {
+		_, err := m.ledger.GetSegmentStore().ReadSegment(reference)
+		return err == nil
+	}
+	// A missing segment is lost, or the replicator will store a local copy.
+	if m.objects == nil || len(m.segments.ListMissing([]segment.Reference{reference})) > 0 {
 		return false
 	}
-	_, err := m.ledger.GetSegmentStore().ReadSegment(reference)
+	_, err := m.objects.ReadObject(ctx, reference.Hash)
 	return err == nil
 }
 
-func (m *Maintainer) hasIntactModel(studyID uint32, version uint64) bool {
+func (m *Maintainer) hasIntactModel(ctx context.Context, studyID uint32, version uint64) bool {
 	if m.models.IsLost(studyID, version) {
 		return false
 	}
 	_, err := m.models.ReadLocal(studyID, version)
+	if err != nil && m.models.IsEvicted(studyID, version) {
+		_, err = m.models.ReadObject(ctx, studyID, version)
+	}
 	return err == nil
 }
 
