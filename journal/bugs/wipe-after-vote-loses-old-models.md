@@ -9,6 +9,7 @@
 - **Changes:** A replica that finds a peer recovering already fetched each study from its head down, while the peer fetches upward. It now also takes the studies in the opposite order, where that was random.
   With 16 or more models missing, it waits 3 s for the peers' answers instead of 0.5 s, because they queue behind the head models, and without an answer it copies the same models as the peer. That change has no test.
   The case, which has one study and no archive, still fails.
+  A copy of it with a log archive in a mock bucket lost 28 of 37 models on the replicas, and `backup repair` put all 28 back. Without the archive, the same build lost 34.
 - **Not done:** Eight parallel fetches share a slow link, so up to 16 MiB are incomplete when the source disappears. Fewer would slow the recovery on links with a long round trip.
 - **Test:** `TestKnownBugThreeDisksWithinOneRecoveryLoseAnOlderModel`, `TestStudiesThatAPeerRepairsLastAreFetchedFirst`, and for the archive `TestRepairTakesALostModelFromTheLogArchive`.
 - **Cost:** A long repair begins up to 3 s later while a peer does not answer.

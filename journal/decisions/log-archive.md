@@ -68,6 +68,7 @@ That cost does not grow with the load, so by extrapolation it is 3 to 5% of the 
 | Up to four overlapping writes, each from the confirmed position | Disjoint batches | A crash would leave gaps that look like damage. One write at a time would wait 1.5 requests on average. |
 | Only committed records, under names that have their range and Merkle root | Conditional writes | A deposed leader can then only repeat what is true, on any S3 server. |
 | A model is stored after its record commits, and before the record is stored | Storing candidates | Two candidates differ by a revoked patient's update. The price is that [later writes wait behind a large model](../bugs/revocations-wait-behind-archived-models.md). |
+| A large model is uploaded before its command, under a key that is stored only after the commit | Deleting rejected candidates | It replaces the previous row for models of 256 KiB or more. An access key need not delete, a bucket may keep versions, and a leader can crash. |
 | An event names its Raft term | Trusting the proposer | A deposed leader's replica forwards its detachment, which could follow the successor's heartbeat at once. |
 
 ## Wrong guesses

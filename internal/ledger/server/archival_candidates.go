@@ -10,8 +10,18 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/archiving"
 )
 
-// candidateCallTimeout allows for the longest supported round trip, and leaves a coordinator's call time for its commit.
-const candidateCallTimeout = archiving.CandidatePollDuration + 750*time.Millisecond
+const (
+	// candidateCallTimeout allows for the longest supported round trip, and leaves a coordinator's call time for its commit.
+	candidateCallTimeout = archiving.CandidatePollDuration + 750*time.Millisecond
+	// candidateCallBackoff follows a failed call. Otherwise each attempt to publish would outlast its hold while the leader is reachable only through a relay.
+	candidateCallBackoff = 10 * time.Second
+)
+
+// failedCandidateCall is a call of UploadCandidate that the leader of term did not answer.
+type failedCandidateCall struct {
+	term uint64
+	time time.Time
+}
 
 func (s modelTransferService) UploadCandidate(ctx context.Context, request *fedfencev1.UploadCandidateRequest) (*fedfencev1.UploadCandidateResponse, error) {
 	return &fedfencev1.UploadCandidateResponse{IsPending: s.archiver.UploadCandidate(ctx, request)}, nil
@@ -47,6 +57,9 @@ func (s *server) pollCandidateUpload(ctx context.Context, request *fedfencev1.Up
 	if status.GetLeader() == s.name {
 		return s.archiver.UploadCandidate(ctx, request) || s.replica.GetStatus().GetLeader() != s.name
 	}
+	if failure := s.failedCandidateCall.Load(); failure != nil && failure.term == status.GetTerm() && time.Since(failure.time) < candidateCallBackoff {
+		return false
+	}
 	for _, member := range s.replica.ListMembers() {
 		if member.GetName() == status.GetLeader() {
 			callContext, cancel := context.WithTimeout(ctx, candidateCallTimeout)
@@ -61,5 +74,9 @@ func (s *server) pollCandidateUpload(ctx context.Context, request *fedfencev1.Up
 		return false
 	}
 	current := s.replica.GetStatus()
-	return current.GetTerm() != status.GetTerm() || current.GetLeader() != status.GetLeader()
+	if current.GetTerm() != status.GetTerm() || current.GetLeader() != status.GetLeader() {
+		return true
+	}
+	s.failedCandidateCall.Store(&failedCandidateCall{status.GetTerm(), time.Now()})
+	return false
 }

@@ -169,3 +169,19 @@ func TestPublicationDoesNotWaitForAnArchiveThatStoresNothing(t *testing.T) {
 	require.False(t, c.getArchiveStatus().GetState().GetAttached())
 	require.NotZero(t, c.pollCommit(0, c.stagePublication(c.buildLargeModel(1), roaring.BitmapOf(0), 0, 1, 2)).GetPosition())
 }
+
+func TestKnownBugFourthCandidateOfARoundDetachesTheArchive(t *testing.T) {
+	c := startClusterWithArchive(t, logarchive.DetachTimeout, (*testCluster).createLargeStudy)
+	c.openRound()
+	c.blockLargeUploads()
+	for value := range 3 {
+		c.pollCommit(0, c.stagePublication(c.buildLargeModel(float32(value+1)), roaring.BitmapOf(0), 0, 1, 2))
+	}
+	publication := c.stagePublication(c.buildLargeModel(9), roaring.BitmapOf(0), 0, 1, 2)
+	require.NotZero(t, c.pollCommit(0, publication).GetPosition(), "if it now waits, update revocations-wait-behind-archived-models.md")
+	position := c.sendRevocation(1)
+	end, err := c.scanArchive()
+	require.NoError(t, err)
+	require.Less(t, end.Position, position)
+	require.False(t, c.getArchiveStatus().GetState().GetAttached())
+}

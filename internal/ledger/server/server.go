@@ -64,6 +64,8 @@ type server struct {
 	revealsEligibility sync.Map
 	// auditedStudies maps a study's ID to its auditedStudy.
 	auditedStudies sync.Map
+	// failedCandidateCall is the latest one, or nil.
+	failedCandidateCall atomic.Pointer[failedCandidateCall]
 
 	verifier *batchverify.Verifier
 	quotas   limits.RateTables
