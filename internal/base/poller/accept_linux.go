@@ -69,6 +69,7 @@ func (l *loop) servesLateConnection(descriptor int) bool {
 func (l *loop) addConnection(descriptor int, isClaimant bool) {
 	c := l.newConnection(descriptor)
 	c.isClaimant = isClaimant
+	l.handshakes.recordStart(c.startTime)
 	l.startConnection(c)
 }
 
@@ -85,7 +86,7 @@ func (l *loop) newConnection(descriptor int) *connection {
 	c := new(connection)
 	c.loop, c.owner, c.descriptor = l, c, descriptor
 	c.progress.Restart()
-	c.age.Restart()
+	c.startTime = time.Now()
 	l.openCount.Add(1)
 	l.handshakeCount.Add(1)
 	return c

@@ -58,8 +58,8 @@ type Interactive struct {
 	GetClass func(firstBytes []byte) admission.Class
 	// FormatRefusal, if not nil, returns the last bytes of a connection that a full queue closes. They ask its client to wait for retryDelay.
 	FormatRefusal func(retryDelay time.Duration) []byte
-	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions share. While it
-	// is high, connections without priority stay pending and start at a reduced rate. It must not block.
+	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions may share. While it is high,
+	// and no handshake is faster, connections without priority stay pending and start at a reduced rate. It must not block.
 	GetQueueDelay func() time.Duration
 	// IsLagging, if not nil, reports whether the server would answer a new request late. Connections without
 	// priority then stay pending for 250 ms, in which their clients can try another server. It must not block.

@@ -62,7 +62,7 @@ func (l *loop) evictConnections(queueLength int) {
 		}
 		if c.EvictIfStalled() {
 			missingCount--
-		} else if l.config.Interactive != nil && c.getRank() == Anonymous && c.age.GetStallDuration() > slowConnectionAge {
+		} else if l.config.Interactive != nil && c.getRank() == Anonymous && time.Since(c.startTime) > slowConnectionAge {
 			slow = append(slow, c.connection)
 		}
 	}

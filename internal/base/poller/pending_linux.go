@@ -89,7 +89,7 @@ func (l *loop) admitConnections(limit int) int {
 	q := &l.pending
 	var queueDelay time.Duration
 	if getDelay := l.config.Interactive.GetQueueDelay; getDelay != nil {
-		queueDelay = getDelay()
+		queueDelay = min(getDelay(), l.handshakes.getMaxQueueDelay(time.Now()))
 	}
 	q.pacer.RefillTokens(time.Now(), queueDelay)
 	q.isLagging = l.config.Interactive.IsLagging != nil && l.config.Interactive.IsLagging()

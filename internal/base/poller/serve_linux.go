@@ -40,6 +40,7 @@ type loop struct {
 	// until the next sweep, and an event for it then has no effect.
 	connections []*connection
 	pending     pendingQueue
+	handshakes  handshakeClock
 	workers     workerPool
 	yielder     *admission.Yielder
 	meter       meter

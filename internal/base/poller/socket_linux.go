@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,8 +29,8 @@ type socket struct {
 	// extraFlags are those of each send and receive.
 	extraFlags uintptr
 	progress   netconn.Progress
-	// age is never credited, so its stall duration is the time since the session began.
-	age netconn.Progress
+	// startTime is when the session began.
+	startTime time.Time
 	// A timeout applies only while waitsForClient is set.
 	waitsForClient, isBetweenRequests, hasBegunRequest, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.
@@ -86,6 +87,9 @@ func (s *socket) beginRequest(isFirst bool) {
 	if isFirst {
 		s.hasBegunRequest.Store(true)
 		s.loop.handshakeCount.Add(-1)
+	}
+	if isFirst && s.loop.config.Interactive != nil {
+		s.loop.handshakes.recordCompletion(s.startTime, time.Now())
 	}
 	if isFirst && s.loop.config.ReportLoad != nil {
 		s.loop.meter.offerSample(s.descriptor)
