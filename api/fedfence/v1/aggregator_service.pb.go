@@ -1523,6 +1523,7 @@ type GetProgressRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	OmitsBitmaps  bool                   `protobuf:"varint,190,opt,name=omits_bitmaps,json=omitsBitmaps,proto3" json:"omits_bitmaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1570,13 @@ func (x *GetProgressRequest) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GetProgressRequest) GetOmitsBitmaps() bool {
+	if x != nil {
+		return x.OmitsBitmaps
+	}
+	return false
 }
 
 // GetProgressResponse has the bitmaps of CollectResponse.
@@ -1804,10 +1812,11 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\tmagnitude\x18\x03 \x01(\x02R\tmagnitude\"@\n" +
 	"\x0eRefusedUploads\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
-	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
+	"\bmandates\x18\x02 \x01(\fR\bmandates\"k\n" +
 	"\x12GetProgressRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xf6\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
+	"\romits_bitmaps\x18\xbe\x01 \x01(\bR\fomitsBitmaps\"\xf6\x01\n" +
 	"\x13GetProgressResponse\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12\x1a\n" +

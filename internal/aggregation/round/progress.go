@@ -10,6 +10,9 @@ import (
 // CollectShare, it leaves the round open and reveals nothing about an update.
 func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfencev1.GetProgressResponse {
 	key := mirror.GetRoundKey(request)
+	if request.GetOmitsBitmaps() {
+		return &fedfencev1.GetProgressResponse{SubtractionCount: a.findRound(key).countSubtractions()}
+	}
 	copies, tallies := a.replicator.ListHoldings(key, nil)
 	response := new(fedfencev1.GetProgressResponse)
 	if study := a.config.View.GetStudy(key.StudyID); study != nil {
@@ -23,4 +26,14 @@ func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfen
 	tally := mergeTallies(key, append(tallies, &fedfencev1.ShareTally{Accepted: consent.MarshalBitmap(copies)}))
 	response.Selected, response.Accepted, response.Excluded, response.Refused = tally.GetSelected(), tally.GetAccepted(), tally.GetExcluded(), tally.GetRefused()
 	return response
+}
+
+// countSubtractions returns 0 if r is nil.
+func (r *round) countSubtractions() uint64 {
+	if r == nil {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.subtractionCount
 }

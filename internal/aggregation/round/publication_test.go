@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -64,4 +65,15 @@ func TestMirrorSuppliesTheUpdatesAndTallyOfAnAggregatorThatFailsAtAnyPass(t *tes
 			require.Empty(t, c.published.GetCounts().GetLostShares())
 		}
 	}
+}
+
+// A coordinator polls each aggregator whose collection is slow, so the reply must not slow it further.
+func TestProgressWithoutBitmapsHasOnlyTheSubtractionCount(t *testing.T) {
+	a := newStormCluster(t, 4).aggregators[getStormAggregatorName(0)]
+	request := &fedfencev1.GetProgressRequest{StudyId: 1, Round: 1}
+	t.Log("bytes with bitmaps:", proto.Size(a.GetProgress(request)))
+	request.OmitsBitmaps = true
+	require.True(t, proto.Equal(&fedfencev1.GetProgressResponse{SubtractionCount: stormExcludedCount}, a.GetProgress(request)))
+	request.Round++
+	require.Zero(t, proto.Size(a.GetProgress(request)))
 }

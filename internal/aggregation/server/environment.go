@@ -193,7 +193,7 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 
 // watchSubtractions counts a peer's subtractions as progress of call, until ctx ends. On a slow disk they outlast any fixed timeout.
 func (e *environment) watchSubtractions(ctx context.Context, call coordinator.CollectCall, recordProgress func()) {
-	request := &fedfencev1.GetProgressRequest{StudyId: call.Request.GetStudyId(), Round: call.Request.GetRound()}
+	request := &fedfencev1.GetProgressRequest{StudyId: call.Request.GetStudyId(), Round: call.Request.GetRound(), OmitsBitmaps: true}
 	for subtractionCount := uint64(0); timeutil.Sleep(ctx, subtractionPollInterval) == nil; {
 		if progress, _ := e.peers.getClient(call.Peer).GetProgress(ctx, request); progress.GetSubtractionCount() > subtractionCount {
 			subtractionCount = progress.GetSubtractionCount()
