@@ -19,6 +19,9 @@ const (
 	maxMagnitudeRatio = 64
 	// maxStatisticInfluence limits that magnitude times the update's share of the total weight.
 	maxStatisticInfluence = 0.25
+	// maxPlausibleRecordCount is a year of one record per minute. The count of an answer is an outlier only
+	// above it, because one patient's sensor can exceed the other patients' counts by any ratio.
+	maxPlausibleRecordCount = 366 * 24 * 60
 )
 
 // updateOutliers reports whether the outliers have changed. They depend on no update that lacks consent.
@@ -68,8 +71,8 @@ func findOutliers(changes []*fedfencev1.StatisticChange, maxShare float64) *roar
 	return outliers
 }
 
-// findRecordCountOutliers returns the mandates whose count exceeds both maxMagnitudeRatio times the median and
-// maxShare of the total. An answer cannot be capped like a weight, because a result must equal that of whole records.
+// findRecordCountOutliers returns the mandates whose count exceeds maxPlausibleRecordCount, maxMagnitudeRatio times
+// the median, and maxShare of the total. An answer cannot be capped like a weight, because a result must equal that of whole records.
 func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float64) *roaring.Bitmap {
 	counts, outliers := slices.Sorted(maps.Values(countsByMandate)), roaring.New()
 	if len(counts) == 0 {
@@ -101,7 +104,7 @@ func findRecordCountOutliers(countsByMandate map[uint32]float32, maxShare float6
 		}
 	}
 	for mandate, count := range countsByMandate {
-		if count >= minOutlierCount {
+		if count >= minOutlierCount && count > maxPlausibleRecordCount {
 			outliers.Add(mandate)
 		}
 	}

@@ -48,8 +48,10 @@ func TestExcludedUpdatesDoNotDecideTheOutliers(t *testing.T) {
 }
 
 func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
+	// With this unit, every count that exceeds the ratio to the median also exceeds maxPlausibleRecordCount.
+	const recordUnit = 1024
 	for name, test := range map[string]struct {
-		// counts precede typicalCount answers with 10 records.
+		// counts precede typicalCount answers with 10 units of records.
 		counts       []float32
 		typicalCount int
 		maxShare     float64
@@ -70,12 +72,23 @@ func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {
 	} {
 		c := newCollection(nil, &fedfencev1.Study{Config: &fedfencev1.RoundConfig{MaxWeightShare: test.maxShare}}, view.Presence{})
 		for mandate, count := range slices.Concat(test.counts, slices.Repeat([]float32{10}, test.typicalCount)) {
-			c.partials = append(c.partials, partialAggregate{response: &fedfencev1.CollectResponse{RecordCounts: map[uint32]float32{uint32(mandate): count}}})
+			c.partials = append(c.partials, partialAggregate{response: &fedfencev1.CollectResponse{RecordCounts: map[uint32]float32{uint32(mandate): recordUnit * count}}})
 		}
 		c.updateOutliers()
 		require.ElementsMatch(t, test.expected, c.outliers.ToArray(), name)
 		c.uncovered.Add(0)
 		c.updateOutliers()
 		require.False(t, c.outliers.Contains(0), name)
+	}
+}
+
+// Twenty patients have 3 glucose readings each, and mandate 0 has a sensor's readings.
+func TestPlausibleRecordCountIsNoOutlier(t *testing.T) {
+	for count, expected := range map[float32]bool{288: false, 365 * 288: false, 1e6: true} {
+		recordCounts := map[uint32]float32{0: count}
+		for index := range uint32(20) {
+			recordCounts[index+1] = 3
+		}
+		require.Equal(t, expected, findRecordCountOutliers(recordCounts, 0.1).Contains(0), count)
 	}
 }
