@@ -105,6 +105,14 @@ def test_defect_of_the_code_ends_run_rounds(private_study, patient):
         serve_client(patient, private_study, StepClient(), tensor_names=["w"]).run_rounds()
 
 
+class PanicError(BaseException):
+    """PyO3 raises a direct subclass of BaseException for a panic in a Rust extension."""
+
+
+def raise_panic(*_):
+    raise PanicError
+
+
 def test_failure_that_records_can_cause_gives_zeros(private_study, patient):
     patient.grant_consent(private_study)
     client, missing_cell = build_client(None), None
@@ -116,7 +124,9 @@ def test_failure_that_records_can_cause_gives_zeros(private_study, patient):
         (lambda parameters, _: (parameters, 1), InvalidDataError),
         (lambda parameters, _: (2 * parameters, 1, {}), InvalidDataError),
         (lambda parameters, _: ({"other": parameters[0]}, 1, {}), InvalidDataError),
+        (lambda parameters, _: ([parameters[0].reshape(2, 1)], 1, {}), InvalidDataError),
         (lambda *_: float(missing_cell), TypeError),
+        (raise_panic, RuntimeError),
         (StepClient().fit, type(None)),
     ]:
         assert isinstance(run_round(participant).training_error, expected)

@@ -398,6 +398,9 @@ class Contributor:
                 return RuntimeError(f"training code called sys.exit({error.code!r})")
             except Exception as error:
                 return error
+            except BaseException as error:
+                # Such as a panic of a Rust extension. Signals interrupt only the main thread, so the code raised it.
+                return RuntimeError(f"training code raised {error!r}")
 
         def wait_for_call(call: Future[Update | Exception]) -> bool:
             while not wait([call], min(POLL_SECONDS, deadline - time.monotonic())).done:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedfence.device_messages import Assignment
-from fedfence.errors import InvalidDataError, TrainingCodeError
+from fedfence.errors import InvalidDataError
 from fedfence.model import Model, Tensors, convert_tensor
 
 _Vector = NDArray[np.float64]
@@ -48,9 +48,8 @@ def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
     for name, tensor in parent.items():
         array = convert_tensor(name, trained[name])
         if array.shape != tensor.shape:
-            # The records can change a tensor's size, such as through their number of classes, but not its layout.
-            error_type = TrainingCodeError if array.size == tensor.size else InvalidDataError
-            raise error_type(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
+            # Not a TrainingCodeError, because the records can decide which branch of fit runs.
+            raise InvalidDataError(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
         span = slice(offset, offset := offset + tensor.size)
         if array.dtype.kind in "iu" and tensor.dtype.kind in "iu":
             delta[span] = (_split_integers(array) - _split_integers(tensor)).sum(axis=0)
