@@ -1,7 +1,12 @@
 # Every device receives values of single rows of `sample_data`
 
-- **Status:** open. Its case fails on cluster version 4, and no fix was tried
+- **Status:** fixed for single rows
 - **Found by:** An independent tester, a model.
 - **Symptom:** In a private study, another patient's device received a diagnosis that one of 200 sample rows had, and a scale that gives that row's viral load within 7%.
 - **Cause:** The model keeps categories that occur once. `Column.fitStandardization` rounds relative to the deviation, which one outlier determines.
-- **Test:** `TestKnownBugModelHasTheValuesOfOneSampleRow`, an expected failure.
+- **Fix:** A new private study refuses an inferred word that one row has. Its statistics omit each value that changes the deviation by more than the rounding step, repeatedly, so two or three outliers cannot hide each other.
+  The plausible range follows from the statistics, so if an omitted value would become implausible, the study is refused until the column has `ranges`. Omitting it silently would have made devices drop real measurements.
+  An amendment accepts the statistics and categories that its study has.
+- **Failed attempt:** Refusing every word that occurs once refused samples of two invented rows, one for each class. A column of two values is exempt below 20 rows.
+- **Test:** `TestPrivateStudyRefusesASampleThatDisclosesOneRow`, `TestDominantSampleRowDoesNotChangeTheInitialModel` and `TestAmendmentAcceptsTheSampleOfAnEarlierRelease`.
+- **Cost:** Some study files need `categories`, `classes` or `ranges`. This is not differential privacy: a word of two rows is sent, and the rows may be one patient's.

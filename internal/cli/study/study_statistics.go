@@ -126,5 +126,8 @@ func checkUntrained(ctx context.Context, exchange *client.Client, study *fedfenc
 		return errors.New("--standardize must precede training: create the study with 'paused: true', " +
 			"or pause it, let its round end, and roll any training back to version 0")
 	}
-	return nil
+	if spec, err := train.ParseSpec(initial); err == nil && spec.Graph == "" {
+		return nil // HasTrainedWeights is exact for these architectures.
+	}
+	return checkTrainedSource(ctx, exchange, study, initial.Parameters)
 }

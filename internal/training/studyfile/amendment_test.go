@@ -103,3 +103,25 @@ func TestAmendmentKeepsFormat1UntilACriterionChanges(t *testing.T) {
 		require.Equal(t, exact, amendTerms(t, exact, "eligibility: "+criteria))
 	}
 }
+
+// amendStudy replaces the study file at path with definition, and returns its amendment of created.
+func amendStudy(t *testing.T, path, definition string, created *fedfencev1.CreateStudyRequest) (*fedfencev1.AmendTermsRequest, error) {
+	require.NoError(t, os.WriteFile(path, []byte(definition), 0o600))
+	file, err := studyfile.LoadFile(path)
+	require.NoError(t, err)
+	return file.BuildAmendment(&fedfencev1.Study{Terms: created.GetTerms(), Config: created.GetConfig()}, created.GetInitialModel())
+}
+
+func TestAmendmentOfAnOwnModelKeepsOmittedKeys(t *testing.T) {
+	for _, minCount := range []int{5, 500} {
+		path, _ := writeStudy(t, validDefinition+fmt.Sprintf("min_contributors: %d\n", minCount)+
+			"device_learning_rate: 0.2\nserver_optimizer: fedadam\nfedadam: {learning_rate: 0.5}\n")
+		created := mustSucceed(loadRequest(path))
+		amendment, err := amendStudy(t, path, strings.Replace(validDefinition, "1_000", "900", 1)+"server_optimizer: fedadam\n", created)
+		require.NoError(t, err)
+		expected := proto.CloneOf(created.GetConfig())
+		expected.CohortSize = 900
+		require.Equal(t, expected.String(), amendment.GetConfig().String())
+		require.Equal(t, created.GetTerms().GetDocument(), amendment.GetTerms().GetDocument())
+	}
+}

@@ -49,9 +49,9 @@ func (b *builder) chooseMinContributorCount() uint32 {
 		return uint32(*b.MinContributorCount)
 	case !b.privacy.IsPrivate():
 		return protocol.DefaultMinContributorCount
-	case b.amended != nil && b.amended.minContributorCount <= uint32(b.CohortSize)/2:
-		// Patients signed it, and would have to sign a lower one.
-		return max(b.amended.minContributorCount, protocol.DefaultMinContributorCount)
+	case b.amended != nil:
+		// Patients signed it, and would have to sign a lower one. A cohort_size that cannot reach it is refused.
+		return b.amended.minContributorCount
 	}
 	plan := privacy.Plan{Charge: b.privacy.Charge, ParameterCount: b.model.CountTrainedValues(), CohortSize: uint32(b.CohortSize)}
 	count := plan.ComputeMinContributorCount()

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -231,6 +232,8 @@ func (f *File) buildRequest(amended *amendedStudy) (*fedfencev1.CreateStudyReque
 		err = b.addTrainingDefaults(request)
 	case d.ClipNorm == nil:
 		err = errors.New("clip_norm is missing: only a private study of a built-in model has a default")
+	case b.privacy.IsPrivate() && amended != nil:
+		config.FedAdam, config.DeviceLearningRate = proto.CloneOf(amended.config.GetFedAdam()), cmp.Or(d.DeviceLearningRate, amended.config.GetDeviceLearningRate())
 	default:
 		err = b.addFedAvgLearningRate(request)
 	}
@@ -271,7 +274,8 @@ func (d *definition) buildModel(directory string, amended *amendedStudy) (file [
 		builtIn = builtIn.AddPrivateDefaults()
 	}
 	if amended != nil {
-		builtIn.HasSmallInitialWeights = amended.getSpec().HasSmallInitialWeights
+		spec := amended.getSpec()
+		builtIn.HasSmallInitialWeights, builtIn.AmendedSpec = spec.HasSmallInitialWeights, spec
 	}
 	return builtIn.BuildInitialModel(directory)
 }

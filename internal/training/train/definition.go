@@ -77,6 +77,10 @@ type Definition struct {
 	SegmentNames map[string]string `yaml:"-"`
 	// HasSmallInitialWeights becomes that of the Spec.
 	HasSmallInitialWeights bool `yaml:"-"`
+	// HidesSampleRows keeps the values of single rows of SampleData out of the Spec, which every device receives.
+	HidesSampleRows bool `yaml:"-"`
+	// AmendedSpec is that of the study to amend, or nil. Its devices have received it, whatever it discloses.
+	AmendedSpec *Spec `yaml:"-"`
 }
 
 // MissingValues maps column names or patterns to the codes of a missing value.

@@ -27,8 +27,6 @@ const (
 	// minBeatDecayVersions keeps most of the rate for the first versions of a long study of PresetBeats.
 	// Without decay, its F1 drifts with the noise. See journal/bugs/long-private-run-loses-accuracy.md.
 	minBeatDecayVersions = 100
-	// minUnclippedSignalLevel is that of a cohort of about 330. Below it, the noise that clipping saves outweighs its bias.
-	minUnclippedSignalLevel = 3
 	// One in unitsPerActiveUnit hidden units starts with a bias of 1. Those units
 	// reach the intercept of a rare outcome, which the others would imitate with random functions of the inputs.
 	unitsPerActiveUnit = 4
@@ -37,8 +35,9 @@ const (
 // smallWeightFactors scale the initial weights of the hidden and the output layer. A private study has too few versions to unlearn larger ones.
 var smallWeightFactors = [...]float64{0.2, 0.3}
 
-// AddPrivateDefaults returns d with a small model, and with one step on all rows of a device.
+// AddPrivateDefaults returns d with a small model, with one step on all rows of a device, and with HidesSampleRows.
 func (d Definition) AddPrivateDefaults() Definition {
+	d.HidesSampleRows = true
 	if d.Architecture == "mlp" {
 		d.HiddenSize, d.HasSmallInitialWeights = cmp.Or(d.HiddenSize, privateHiddenSize), d.Preset == ""
 	}
@@ -87,10 +86,10 @@ func (p PrivatePlan) computeGradientBound() float64 {
 	return p.computeSignalLevel() / 3 * math.Sqrt(float64(1+len(p.Spec.Features)+p.Spec.HiddenSize))
 }
 
-// ComputeMaxInputNorm returns Spec.MaxInputNorm. In a large cohort, it bounds the gradient of a linear
+// ComputeMaxInputNorm returns Spec.MaxInputNorm. It bounds the gradient of a linear
 // classifier in place of clipping. Its weights do not depend on the label, so they do not bias the coefficients.
 func (p PrivatePlan) ComputeMaxInputNorm() float32 {
-	if p.Spec.Preset != "" || !p.Spec.isLinear() || len(p.Spec.Classes) == 0 || p.computeSignalLevel() < minUnclippedSignalLevel {
+	if p.Spec.Preset != "" || !p.Spec.isLinear() || len(p.Spec.Classes) == 0 {
 		return 0
 	}
 	return float32(roundToDigits(math.Sqrt(float64(1+len(p.Spec.Features))), 3))

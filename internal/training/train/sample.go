@@ -61,7 +61,15 @@ func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	if err != nil {
 		return d.explainDefaultFields(err)
 	}
-	return spec.fitStatistics(table, codes)
+	if err := spec.fitStatistics(table, codes); err != nil || !d.HidesSampleRows {
+		return err
+	}
+	if err := spec.omitDominantRows(table); d.AmendedSpec == nil {
+		return err
+	} else if !spec.hasStatisticsOf(d.AmendedSpec) {
+		return spec.fitStatistics(table, codes) // An earlier release created the study, from all rows.
+	}
+	return nil
 }
 
 func (d Definition) explainDefaultFields(err error) error {

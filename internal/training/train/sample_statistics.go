@@ -54,15 +54,11 @@ func findMissingCode(values []float32) (string, bool) {
 // fitStandardization takes the values that are not missing. Every device receives the result, so it is rounded:
 // to about an eighth of the deviation, and in a small sample, where one row has more effect, to up to twice it.
 func (c *Column) fitStandardization(values []float32) {
-	encoded := make([]float64, len(values))
-	for i, value := range values {
-		encoded[i] = float64(c.encodeValue(value))
-	}
-	mean, deviation := stat.PopMeanStdDev(encoded, nil)
-	if slices.Min(encoded) == slices.Max(encoded) {
+	mean, deviation := c.computeMoments(values)
+	if deviation == 0 {
 		deviation = cmp.Or(math.Abs(mean)/2, 1)
 	}
-	step := math.Exp2(math.Round(math.Log2(deviation * min(max(16/float64(len(values)), 0.125), 2))))
+	step := math.Exp2(math.Round(math.Log2(deviation * computeRoundingShare(len(values)))))
 	if c.CategoryNumber > 0 {
 		step = min(step, 0.5)
 	}
@@ -70,4 +66,19 @@ func (c *Column) fitStandardization(values []float32) {
 		return float32(min(max(step*math.Round(value/step), -math.MaxFloat32), math.MaxFloat32))
 	}
 	c.Mean, c.Scale = roundValue(mean), cmp.Or(roundValue(max(deviation, step)), 1)
+}
+
+// computeRoundingShare returns the rounding step of the statistics of rowCount rows, in deviations.
+func computeRoundingShare(rowCount int) float64 { return min(max(16/float64(rowCount), 0.125), 2) }
+
+// computeMoments returns the mean and the deviation of the encoded values. The deviation of equal values is exactly 0.
+func (c *Column) computeMoments(values []float32) (mean, deviation float64) {
+	encoded := make([]float64, len(values))
+	for i, value := range values {
+		encoded[i] = float64(c.encodeValue(value))
+	}
+	if mean, deviation = stat.PopMeanStdDev(encoded, nil); slices.Min(encoded) == slices.Max(encoded) {
+		return mean, 0
+	}
+	return mean, deviation
 }

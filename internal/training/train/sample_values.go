@@ -157,6 +157,12 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (decimalSe
 	if spec.Classes, err = d.listClasses(*columns[len(spec.Features)]); err != nil {
 		return "", err
 	}
+	checksSingleRows := d.HidesSampleRows && d.AmendedSpec == nil
+	if checksSingleRows && d.Classes == nil {
+		if err := columns[len(spec.Features)].checkRecurrence(spec.Classes, "classes"); err != nil {
+			return "", err
+		}
+	}
 	for i, feature := range spec.Features {
 		if spec.Categories[feature.Name] != nil {
 			continue
@@ -164,6 +170,9 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (decimalSe
 		categories, err := columns[i].inferCategories()
 		if err == nil && d.Fields == nil {
 			err = columns[i].checkNotIdentifier()
+		}
+		if err == nil && checksSingleRows {
+			err = columns[i].checkRecurrence(categories, "categories")
 		}
 		if err != nil {
 			return "", d.explainDefaultFields(err)
