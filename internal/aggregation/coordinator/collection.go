@@ -136,6 +136,9 @@ func (c *collection) collectShares(ctx context.Context) error {
 		if err != nil || bitmapsOnly && hasAllHoldings && c.uniteAccepted().IsEmpty() && c.findOrphans().IsEmpty() {
 			return err
 		}
+		if bitmapsOnly && hasAllHoldings && c.isBelowThreshold() {
+			return errBelowThreshold
+		}
 		if bitmapsOnly && c.prepareSums != nil {
 			if err := c.prepareSums(ctx); err != nil {
 				return err

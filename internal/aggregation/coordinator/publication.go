@@ -172,8 +172,9 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		p.bitmapPassTime = p.config.Environment.ReadClock().Sub(startTime)
 		return p.holdFirstAttempt(ctx)
 	}
-	if err := p.collection.collectShares(ctx); err != nil {
-		return nil, fmt.Errorf("collect: %w", err)
+	collectErr := p.collection.collectShares(ctx)
+	if collectErr != nil && !errors.Is(collectErr, errBelowThreshold) {
+		return nil, fmt.Errorf("collect: %w", collectErr)
 	}
 	p.collectionTime += p.config.Environment.ReadClock().Sub(startTime)
 	if p.hasStalledSince(startTime) || p.config.View.GetStudy(p.studyID).GetEpoch() != p.study.GetEpoch() {
@@ -183,6 +184,9 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	result := p.aggregate
 	if err := result.replacePartials(p.collection.partials); err != nil {
 		return nil, err
+	}
+	if collectErr != nil {
+		result.manifest = p.collection.uniteCovered() // It has no sum, and checkThreshold rejects it.
 	}
 	counts := p.countMandates(result.manifest)
 	p.counts = counts

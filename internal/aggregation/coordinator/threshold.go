@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -21,6 +23,20 @@ func checkThreshold(study *fedfencev1.Study, count uint64) string {
 		return fmt.Sprintf(consent.ReasonBelowThresholdFormat, count, minCount)
 	}
 	return fmt.Sprintf(consent.ReasonTooFewFormat, count, minCount)
+}
+
+// errBelowThreshold ends a collection before it requests sums.
+var errBelowThreshold = errors.New("too few contributors")
+
+// isBelowThreshold reports whether the bitmaps of a private round show that it must be aborted. It then takes one pass, as
+// a round without updates does. Aborted rounds cost no budget, so a second pass would disclose that some device has uploaded.
+func (c *collection) isBelowThreshold() bool {
+	return c.study.GetLastRound().GetEstimatesCount() && c.findOrphans().IsEmpty() && checkThreshold(c.study, c.uniteCovered().GetCardinality()) != ""
+}
+
+// uniteCovered returns the accepted mandates that are not known to be uncovered.
+func (c *collection) uniteCovered() *roaring.Bitmap {
+	return roaring.AndNot(c.uniteAccepted(), c.uncovered)
 }
 
 // getSizingConfig returns the study's configuration with consent.GetSufficientCount as its minimum.
