@@ -34,13 +34,13 @@ func TestKnownBugTrainerThatAlwaysFailsSpendsTheWholeBudget(t *testing.T) {
 	require.Equal(t, terms.Privacy.Budget, spending.Spent, "if the device now stops earlier, update failing-training-spends-budget.md")
 }
 
-// The researcher of a study without criteria reads exact counts, so the device's absence shows that it has no record.
+// A study without criteria publishes from exactly min_contributors, so at that count the device's absence shows that it has no record.
 func TestKnownBugDeviceWithoutRecordsIsAbsentFromAPrivateStudy(t *testing.T) {
 	t.Parallel()
 	p, _ := newPrivateParticipant(t, trainConstant)
 	p.IsEligible = func(*protocol.Terms) (bool, error) { return false, nil }
 	_, err := p.Participate(t.Context())
-	const message = "if the device now takes part, update count-discloses-absent-records.md"
+	const message = "if the device now takes part, update public-threshold-discloses-absence.md"
 	require.ErrorIs(t, err, client.ErrNotEligible, message)
 	require.Zero(t, p.countCheckIns(), message)
 }

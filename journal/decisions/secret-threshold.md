@@ -26,7 +26,7 @@ All but the last were rejected by calculation, and not built.
 Round r needs only the minimum with a probability below 1/(r + 100)², which sums to less than 1% over any number of rounds. The need stays at twice the
 minimum for the study's whole life. The protection follows from a value that patients sign and reviewers see, and no amendment of the cohort can remove it.
 
-The seed is the request ID of the first `OpenRound` with `estimates_count` at cluster version 4. It is random, replicated and unreadable for researchers already, as is the salt
+The seed is the request ID of the first private `OpenRound` with criteria at cluster version 4. It is random, replicated and unreadable for researchers already, as is the salt
 of a manifest's commitment, so no command changed.
 
 ## Measurements

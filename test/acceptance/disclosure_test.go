@@ -73,7 +73,8 @@ func TestOnlyReviewersAndAuditorsLearnMandateIndexes(t *testing.T) {
 		credential, path := "--credential="+provision.GetCredentialPath(e.Directory, role), filepath.Join(t.TempDir(), "receipt")
 		model := clustertest.RequireJSON[map[string]any](t, e.Directory, "model", "get", "private", credential, "-o", path+".model")
 		assert.Equal(t, hasIndexes, model["manifest"] != nil, "manifest for %s", role)
-		assert.Equal(t, 1.0, model["contributor_count"], role)
+		assert.Equal(t, role == pki.RoleResearcher, model["counts_withheld"], role)
+		assert.Equal(t, role != pki.RoleResearcher, model["contributor_count"] == 1.0, role)
 
 		output := clustertest.RequireOutput(t, e.Directory, "model", "receipt", "private", credential, "-o", path)
 		assert.Regexp(t, fmt.Sprintf("Manifest commitment: +%s\n", model["manifest_commitment"]), output)
@@ -86,6 +87,9 @@ func TestOnlyReviewersAndAuditorsLearnMandateIndexes(t *testing.T) {
 		assert.Equal(t, hasIndexes, receipt.Record.GetCommand().GetRequestId() != nil, "salt for %s", role)
 		verifyArguments = append(verifyArguments, "--since", path)
 
+		if role == pki.RoleResearcher {
+			continue // It gets no statement.
+		}
 		line := map[bool]string{true: "Test study,0,1,5,USD", false: "Test study,,1,5,USD"}[hasIndexes]
 		assert.Contains(t, clustertest.RequireOutput(t, e.Directory, "statement", "--study=private", credential), line)
 	}
@@ -98,7 +102,17 @@ func TestOnlyReviewersAndAuditorsLearnMandateIndexes(t *testing.T) {
 
 func TestResearcherGetsNoExactCountUnderEligibilityCriteria(t *testing.T) {
 	t.Parallel()
-	e := startPrivateExchange(t, 2, protocol.Criterion{Column: "ecg", Operator: "=", Value: "0"})
+	checkWithheldCounts(t, protocol.Criterion{Column: "ecg", Operator: "=", Value: "0"})
+}
+
+// The second patient's device is absent, as after a crash of its training code or without records.
+func TestResearcherGetsNoExactCountWithoutEligibilityCriteria(t *testing.T) {
+	t.Parallel()
+	checkWithheldCounts(t)
+}
+
+func checkWithheldCounts(t *testing.T, criteria ...protocol.Criterion) {
+	e := startPrivateExchange(t, 2, criteria...)
 	id, eligible := e.study.GetId(), e.addMember(protocol.Ed25519)
 	e.addMember(protocol.Ed25519)
 	e.resumeStudy()

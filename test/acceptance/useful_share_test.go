@@ -43,7 +43,7 @@ func TestPrivateStudyPausesIfItsUpdatesAreZeros(t *testing.T) {
 		}
 		e.resumeStudy()
 		e.waitForVersion(1)
-		progress, err := e.Researcher.GetRoundProgress(e.Context, e.study.GetId())
+		progress, err := e.Auditor.GetRoundProgress(e.Context, e.study.GetId())
 		require.NoError(t, err)
 		require.InDelta(t, update.Weight, progress.GetStudy().GetUsefulShare().GetValue(), 0.4)
 		require.Equal(t, name == "zeros", progress.GetStudy().GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED)

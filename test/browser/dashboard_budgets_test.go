@@ -19,11 +19,12 @@ terms: {purpose: research, compensation: 5, currency: USD, description: Test.}
 schedule: {round_duration: 2s}
 model: {architecture: logistic, label: event > 0, ranges: {pulse: [40, 120]}}`)
 	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
-	p.waitForText("#budgets", "Compensation: 0.00 USD paid, 10000.00 USD of 10000.00 USD left · Privacy budget: each contributor has at least 35 of 35 contributions left")
+	p.waitForText("#budgets", "Compensation: 0.00 USD reserved, 10000.00 USD of 10000.00 USD left · Privacy budget: each contributor has at least 35 of 35 contributions left")
 	e.startProcess("fleet", "--study", "heart", "--data", path, "--devices", "1", "--wait").waitForOutput("patients granted mandates")
 	e.runQuery("evaluate", "heart")
-	p.waitForText("#budgets", "Compensation: 0.05 USD paid, 9999.95 USD of 10000.00 USD left · Privacy budget: each contributor has at least 34 of 35 contributions left")
-	p.waitForText("#versions", "\tevaluation\t1\t")
+	p.waitForText("#budgets", "Compensation: 50.50 USD reserved, 9949.50 USD of 10000.00 USD left · Privacy budget: each contributor has at least 34 of 35 contributions left")
+	p.waitForText("#versions", "0 ± 50\t")
+	p.waitForText("#versions", "\tevaluation\t")
 
 	e.runCommand("study", "suspend", "heart", "--comment", markup)
 	p.waitForText("#review-comment", markup)

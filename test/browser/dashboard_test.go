@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -99,9 +98,9 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	p.checkLayout("dashboard-live")
 	progress, err := clustertest.NewRoleClient(e.T, e.Cluster, pki.RoleResearcher).GetRoundProgress(ctx, 1)
 	require.NoError(t, err)
-	require.True(t, proto.Equal(&fedfencev1.RoundCounts{Selected: 7}, progress.GetCounts()), progress.GetCounts())
+	require.Nil(t, progress.GetCounts())
 	researcherPage := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
-	researcherPage.waitForText("#live-round", "A private study shows its uploads once the round has ended.")
+	researcherPage.waitForText("#live-round", "so each version has an estimate.")
 	require.Equal(t, markup, p.getText("h1"))
 	require.Zero(t, p.countElements("h1 img, body script"))
 

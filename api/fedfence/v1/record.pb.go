@@ -976,10 +976,13 @@ type OpenRound struct {
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Must be the number of the last round plus 1.
-	Round         uint64     `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Plan          *RoundPlan `protobuf:"bytes,180,opt,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round uint64     `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Plan  *RoundPlan `protobuf:"bytes,180,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The round has estimates_count if its terms are private, also without eligibility criteria.
+	// From cluster version 4, the replica that receives the command sets it.
+	EstimatesPrivateCount bool `protobuf:"varint,190,opt,name=estimates_private_count,json=estimatesPrivateCount,proto3" json:"estimates_private_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OpenRound) Reset() {
@@ -1038,6 +1041,13 @@ func (x *OpenRound) GetPlan() *RoundPlan {
 		return x.Plan
 	}
 	return nil
+}
+
+func (x *OpenRound) GetEstimatesPrivateCount() bool {
+	if x != nil {
+		return x.EstimatesPrivateCount
+	}
+	return false
 }
 
 type Publish struct {
@@ -3173,12 +3183,13 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\x03 \x01(\x03R\vstartTimeMs\"N\n" +
 	"\fAcquireEpoch\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12#\n" +
-	"\rcurrent_epoch\x18\x02 \x01(\x04R\fcurrentEpoch\"\x7f\n" +
+	"\rcurrent_epoch\x18\x02 \x01(\x04R\fcurrentEpoch\"\xb8\x01\n" +
 	"\tOpenRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12+\n" +
-	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\"\xfb\x05\n" +
+	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\x127\n" +
+	"\x17estimates_private_count\x18\xbe\x01 \x01(\bR\x15estimatesPrivateCount\"\xfb\x05\n" +
 	"\aPublish\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

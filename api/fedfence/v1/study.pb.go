@@ -999,16 +999,16 @@ type Study struct {
 	// published: the cost of a full cohort for each. It is never below compensation_paid.
 	CompensationReserved map[string]uint64 `protobuf:"bytes,70,rep,name=compensation_reserved,json=compensationReserved,proto3" json:"compensation_reserved,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// When the last round ended, spent privacy budgets left too few patients for a version.
-	// No training round opens until the next grant. Never set in a study that estimates its counts.
+	// No training round opens until the next grant. Never set in a study that has had eligibility criteria.
 	PrivacyBudgetsSpent bool `protobuf:"varint,71,opt,name=privacy_budgets_spent,json=privacyBudgetsSpent,proto3" json:"privacy_budgets_spent,omitempty"`
 	// Training, or a rollback to a later version, followed the last rollback to version 0. It excludes
 	// a persistent query. Versions from before cluster version 3 do not set it.
 	HeadTrained bool `protobuf:"varint,75,opt,name=head_trained,json=headTrained,proto3" json:"head_trained,omitempty"`
-	// The study is private and has had eligibility criteria, and the caller is a researcher or has no
-	// reader's role. No response then has a count that depends on which patients are eligible.
+	// The study is private, and the caller is a researcher or has no reader's role. No response then has a count that depends
+	// on which devices contribute. A study without eligibility criteria whose last round opened before cluster version 4 is exempt.
 	CountsWithheld bool `protobuf:"varint,72,opt,name=counts_withheld,json=countsWithheld,proto3" json:"counts_withheld,omitempty"`
 	// The secret from which coordinators derive the number of contributors that each round needs. From cluster
-	// version 4, the first round with estimates_count sets it. Only the aggregators' stream has it.
+	// version 4, the first private round with eligibility criteria sets it. Only the aggregators' stream has it.
 	ThresholdSeed []byte `protobuf:"bytes,170,opt,name=threshold_seed,json=thresholdSeed,proto3" json:"threshold_seed,omitempty"`
 	// The latest that a version has published. From cluster version 4, the ledger
 	// sets an empty one when a round opens, which permits coordinators to publish it.
@@ -1504,6 +1504,8 @@ type Round struct {
 	ClippedShare *ClippedShare `protobuf:"bytes,31,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
 	// The coordinator must use a contributor_estimate in place of the number of contributors.
 	EstimatesCount bool `protobuf:"varint,70,opt,name=estimates_count,json=estimatesCount,proto3" json:"estimates_count,omitempty"`
+	// Set with estimates_count if no round has had eligibility criteria. The round then needs exactly min_contributor_count contributors.
+	HasPublicThreshold bool `protobuf:"varint,190,opt,name=has_public_threshold,json=hasPublicThreshold,proto3" json:"has_public_threshold,omitempty"`
 	// That of the round's version.
 	ContributorEstimate *CountEstimate `protobuf:"bytes,71,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
 	// Those of the round's commands. Only the aggregators' stream has them.
@@ -1651,6 +1653,13 @@ func (x *Round) GetClippedShare() *ClippedShare {
 func (x *Round) GetEstimatesCount() bool {
 	if x != nil {
 		return x.EstimatesCount
+	}
+	return false
+}
+
+func (x *Round) GetHasPublicThreshold() bool {
+	if x != nil {
+		return x.HasPublicThreshold
 	}
 	return false
 }
@@ -2618,7 +2627,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"lostShares\"8\n" +
 	"\fRefusalCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xb1\x06\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xe4\x06\n" +
 	"\x05Round\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -2637,7 +2646,8 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\fabort_reason\x18\r \x01(\tR\vabortReason\x12(\n" +
 	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12>\n" +
 	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\x12'\n" +
-	"\x0festimates_count\x18F \x01(\bR\x0eestimatesCount\x12M\n" +
+	"\x0festimates_count\x18F \x01(\bR\x0eestimatesCount\x121\n" +
+	"\x14has_public_threshold\x18\xbe\x01 \x01(\bR\x12hasPublicThreshold\x12M\n" +
 	"\x14contributor_estimate\x18G \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x12+\n" +
 	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\x127\n" +
 	"\barrivals\x18\xb5\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\"\xc4\x03\n" +

@@ -11,8 +11,10 @@ from fedfence import NotEligibleError, NotReadyError, Participant, ParticipantGr
 COLUMN_TERMS = TERMS | {"fields": {"ecg": ["qtc", "age"]}}
 
 
-def get_diagnostics(cluster, study):
-    return {item["code"]: item["message"] for item in cluster.run_command("study", "show", study.id)["diagnostics"]}
+def get_diagnostics(cluster, study, *flags):
+    return {
+        item["code"]: item["message"] for item in cluster.run_command("study", "show", study.id, *flags)["diagnostics"]
+    }
 
 
 def test_ready_device_reports_once(patient, study, monkeypatch):
@@ -24,7 +26,7 @@ def test_ready_device_reports_once(patient, study, monkeypatch):
     assert [call.args[0] for call in call_ledger.call_args_list].count("DeviceService/ReportDeviceStatus") == 1
 
 
-def test_researcher_learns_the_missing_column(cluster, patient):
+def test_reviewer_learns_the_missing_column(cluster, patient):
     terms = COLUMN_TERMS | {"privacy": {"epsilon": 4, "max_contributions": 20}}
     study, table = (
         cluster.create_study({"weights": [0.0]}, terms=terms, max_weight=1),
@@ -36,7 +38,11 @@ def test_researcher_learns_the_missing_column(cluster, patient):
     )
     with pytest.raises(NotReadyError):
         participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
-    assert 'lacks the column "qtc": up to 10' in get_diagnostics(cluster, study)["data_missing"]
+    assert "data_missing" not in get_diagnostics(cluster, study)
+    diagnostics = get_diagnostics(
+        cluster, study, "--credential", cluster.cluster_file.parent / "credentials/reviewer.pem"
+    )
+    assert 'lacks the column "qtc": up to 10' in diagnostics["data_missing"]
 
 
 @pytest.mark.parametrize(("decision", "expected_code"), [(False, "not_eligible"), (None, "data_missing")])

@@ -159,7 +159,8 @@ def test_client_without_evaluate_skips_a_private_round_only_before_data_is_read(
     study = cluster.create_study({"weights": [0.0]}, terms=PRIVATE_TERMS, max_weight=1, paused=True)
     patient.grant_consent(study)
     participant = Participant(patient, study, lambda _: SimpleNamespace(), lambda _: None)
-    assert run_query(cluster, study, participant, "evaluate")["contributor_count"] == 1
+    version = run_query(cluster, study, participant, "evaluate")["version"]
+    assert cluster.download_version(study, version)["contributor_count"] == 1
     with pytest.raises(UnsupportedQueryError):
         run_query(cluster, study, Participant(patient, study, FitOnlyClient, read_before_check_in), "evaluate")
 

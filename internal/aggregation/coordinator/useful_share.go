@@ -17,13 +17,25 @@ var pauseThresholds = [...]float64{0.5, 0.25, 0.125}
 func (p *publication) measureBothShares(indicators tensor.IndicatorSums) *fedfencev1.ClippedShare {
 	clipped, useful := p.aggregate.format.EstimateShares(p.aggregate.sum, p.noise.values, indicators, p.aggregate.getDivisor())
 	if estimate := p.aggregate.estimate; estimate != nil {
-		// An estimate that is too high would count as zeros, so the divisor is a standard error below it.
-		divisor := max(1, float64(estimate.Value)-float64(estimate.Margin)/privacy.MarginDeviations)
-		factor := float64(estimate.Value) / divisor
-		useful.Value, useful.Margin = factor*useful.Value, math.Hypot(factor*useful.Margin, float64(estimate.Margin)/divisor)
+		useful = adjustForEstimate(useful, estimate, p.study.GetConfig().GetMinContributorCount())
 	}
 	clipped.UsefulShare = addEvidence(p.study.GetUsefulShare(), useful)
 	return clipped
+}
+
+// adjustForEstimate takes a share whose divisor is estimate. An estimate that is too high would count
+// as zeros, so the new divisor is a standard error below it, or minCount, which is a certain lower bound.
+func adjustForEstimate(useful tensor.UsefulShare, estimate *fedfencev1.CountEstimate, minCount uint32) tensor.UsefulShare {
+	value, margin := float64(estimate.Value), float64(estimate.Margin)
+	divideShare := func(divisor, divisorMargin float64) tensor.UsefulShare {
+		return tensor.UsefulShare{Value: useful.Value * value / divisor, Margin: math.Hypot(useful.Margin*value, divisorMargin) / divisor}
+	}
+	byEstimate, byMinimum := divideShare(max(1, value-margin/privacy.MarginDeviations), margin), divideShare(float64(max(1, minCount)), 0)
+	// An estimate of at most its margin is clamped, and may exceed the count by any factor.
+	if value <= margin || value-margin <= float64(minCount) && byMinimum.Margin < byEstimate.Margin {
+		return byMinimum
+	}
+	return byEstimate
 }
 
 // addEvidence is one step of Page's CUSUM test, for a share of 0 against twice the threshold.

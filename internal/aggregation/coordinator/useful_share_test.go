@@ -58,3 +58,9 @@ func TestNoiseOfAnEstimatedCountDoesNotPauseAStudy(t *testing.T) {
 		require.Equal(t, expected, p.measureBothShares(tensor.IndicatorSums{Magnitude: tensor.MaxQuantized / 4}).GetUsefulShare().GetPausesStudy())
 	}
 }
+
+// Three devices have useful updates, and their estimate is clamped to its margin.
+func TestClampedEstimateIsNoEvidenceOfZeros(t *testing.T) {
+	useful := adjustForEstimate(tensor.UsefulShare{Value: 3.0 / 50, Margin: 0.01}, &fedfencev1.CountEstimate{Value: 50, Margin: 50}, 2)
+	require.Zero(t, addEvidence(nil, useful).GetEvidence())
+}

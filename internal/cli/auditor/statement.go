@@ -166,7 +166,7 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 }
 
 func newWithheldAmountsError(study *fedfencev1.Study) error {
-	return fmt.Errorf("the amounts that study %s has paid would reveal which patients are eligible: "+
+	return fmt.Errorf("the amounts that study %s has paid would reveal which patients are eligible or contribute: "+
 		"'fedfence study show' prints an upper bound, and a reviewer, auditor or operator can print the statement with --credential", study.GetName())
 }
 

@@ -31,7 +31,7 @@ func NewStudyCommand() *cobra.Command {
 	return command.AddRemoteFlags(cmd)
 }
 
-const withheldCountsNotice = "Exact counts would reveal which patients are eligible, so only reviewers, auditors and operators get them."
+const withheldCountsNotice = "In a private study, exact counts would reveal which patients contribute, so only reviewers, auditors and operators get them."
 
 type StudyRecord struct {
 	ID                 uint32              `json:"id"`

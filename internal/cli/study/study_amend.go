@@ -26,7 +26,7 @@ type AmendmentRecord struct {
 	CoveringCount           uint32                 `json:"covering_count"`
 	UncoveredCount          uint32                 `json:"uncovered_count"`
 	EditorialUncoveredCount uint32                 `json:"editorial_uncovered_count"`
-	// CountsWithheld means that the three counts are 0, because they would reveal which patients are eligible.
+	// CountsWithheld means that the three counts are 0, because they would reveal which patients contribute.
 	CountsWithheld bool `json:"counts_withheld"`
 	Submitted      bool `json:"submitted"`
 	// Applied is set once the amendment is approved.
@@ -155,7 +155,11 @@ func forecastEvaluationBudget(ctx context.Context, exchange *client.Client, stud
 		return nil, nil
 	}
 	progress, err := exchange.GetRoundProgress(ctx, study.GetId())
-	if notice := forecastVersionLimit(request.GetTerms(), config, progress.GetMandates().GetCovering()); notice != "" {
+	patientCount := progress.GetMandates().GetCovering()
+	if study.GetCountsWithheld() {
+		patientCount = progress.GetMandates().GetTotal()
+	}
+	if notice := forecastVersionLimit(request.GetTerms(), config, patientCount); notice != "" {
 		return []string{notice}, err
 	}
 	return nil, err

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -151,7 +152,7 @@ func (c *checker) findModelDifference(v *version, parent, child *model, noise []
 			coordinate = sampled[i]
 		}
 		// Each explicit conversion rounds, which forbids a fused multiply-add.
-		mean := float64(float64(float64(sum+noise[coordinate])*step) / float64(v.weightSum))
+		mean := float64(float64(float64(sum+noise[coordinate])*step) / float64(cmp.Or(uint64(v.contributorEstimate), v.weightSum)))
 		if !v.round.isOptimizerStep(parent, child, coordinate, mean) {
 			if mismatchCount++; mismatchCount == 1 {
 				firstMismatch = coordinate

@@ -70,6 +70,8 @@ type version struct {
 	modelHash   []byte
 	manifest    *roaring.Bitmap
 	totalWeight uint64
+	// contributorEstimate, unless it is 0, replaces totalWeight as the divisor, and both counts in a reply to the researcher.
+	contributorEstimate uint32
 	// leafHash is the commitment to the manifest.
 	leafHash  tlog.Hash
 	publisher string
@@ -253,7 +255,7 @@ func (l *ledger) applyPublish(record *fedfencev1.Record) {
 	}
 	leaf, _ := proto.Marshal(record) // A record that was decoded always encodes.
 	v := &version{round: r, modelHash: publish.GetModelHash(), totalWeight: publish.GetTotalWeight(), leafHash: tlog.RecordHash(leaf), publisher: publisher}
-	r.version = v
+	r.version, v.contributorEstimate = v, publish.GetContributorEstimate().GetValue()
 	r.study.appendVersion(v)
 	if publish.GetParentVersion() != r.parentVersion {
 		l.addViolation(VersionChain, "%v has parent version %d, expected %d", v, publish.GetParentVersion(), r.parentVersion)

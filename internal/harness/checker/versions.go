@@ -91,8 +91,13 @@ func findVersionDifference(s *study, expected *version, read *history.VersionRea
 	}
 	r := expected.round
 	manifest, err := parseManifest(actual.GetManifest())
+	contributorCount, totalWeight := expected.manifest.GetCardinality(), expected.totalWeight
 	if hasOnlyCommitment(actual) {
 		manifest, err = expected.manifest, nil
+		// After an upgrade, a version from an earlier round or coordinator has no estimate, and its counts are 0.
+		if expected.contributorEstimate != 0 || actual.GetContributorCount() == 0 {
+			contributorCount, totalWeight = uint64(expected.contributorEstimate), uint64(expected.contributorEstimate)
+		}
 	}
 	switch commitment := actual.GetManifestCommitment(); {
 	case len(commitment) > 0 && !bytes.Equal(commitment, expected.leafHash[:]):
@@ -105,9 +110,9 @@ func findVersionDifference(s *study, expected *version, read *history.VersionRea
 		return "position"
 	case actual.GetPublishTimeMs() != r.endTimeMs:
 		return "publish time"
-	case err != nil || !manifest.Equals(expected.manifest) || uint64(actual.GetContributorCount()) != manifest.GetCardinality():
+	case err != nil || !manifest.Equals(expected.manifest) || uint64(actual.GetContributorCount()) != contributorCount:
 		return "manifest"
-	case actual.GetTotalWeight() != expected.totalWeight:
+	case actual.GetTotalWeight() != totalWeight:
 		return "total weight"
 	}
 	return ""

@@ -36,7 +36,7 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	},
 	"Round": {
 		public: `study_id number state terms parent_version parent_model_hash open_position open_time_ms close_time_ms
-			end_position end_time_ms query estimates_count`,
+			end_position end_time_ms query estimates_count has_public_threshold`,
 		readerOnly:    "clipped_share contributor_estimate",
 		participation: "counts abort_reason",
 		secret:        "plan arrivals",

@@ -1,8 +1,8 @@
 // Package disclosure decides what each caller learns about a study.
 //
 // A recruiting researcher knows the order in which patients signed, so a mandate index names a patient.
-// A device without eligible records never checks in, so in a study with criteria even a count tells whether
-// the latest patient is eligible. fields.go classifies every response field, and Filter applies that table.
+// Whether a device uploads can depend on its records, through criteria, an empty table or a crash, so in a private
+// study even a count discloses the latest patient. fields.go classifies every response field, and Filter applies that table.
 package disclosure
 
 import (
@@ -40,8 +40,8 @@ func IsVisible(caller pki.Identity, study *fedfencev1.Study) bool {
 // Filter removes from responses what Caller may not see.
 type Filter struct {
 	Caller pki.Identity
-	// FindStudy returns a study's current state, and whether consent.RevealsEligibility has held for any of its terms.
-	FindStudy func(id uint32) (study *fedfencev1.Study, revealsEligibility bool, err error)
+	// FindStudy returns a study's current state, and whether its exact counts are secret.
+	FindStudy func(id uint32) (study *fedfencev1.Study, hasSecretCounts bool, err error)
 }
 
 // FilterMessage returns the part of message that the caller may see. It does not modify message, and shares its byte slices.
@@ -90,11 +90,11 @@ func (v view) copyMessage(source protoreflect.Message) (filtered protoreflect.Me
 	}
 	filtered = source.New()
 	if id := getStudyID(source.Interface()); id != 0 && id != v.studyID {
-		study, revealsEligibility, err := v.FindStudy(id)
+		study, hasSecretCounts, err := v.FindStudy(id)
 		if err != nil {
 			return filtered, err
 		}
-		v.studyID, v.isReader, v.withholdsCounts = id, IsReader(v.Caller, study), revealsEligibility && !canReadCounts(v.Caller)
+		v.studyID, v.isReader, v.withholdsCounts = id, IsReader(v.Caller, study), hasSecretCounts && !canReadCounts(v.Caller)
 	}
 	copyValue := func(value protoreflect.Value) protoreflect.Value {
 		nested, nestedErr := v.copyMessage(value.Message())

@@ -80,7 +80,7 @@ func TestDeviceStatusIsDeferredUntilTheUpgradeAndCountedUntilRevocation(t *testi
 		return response.GetIsDeferred()
 	}
 	listCounts := func() []*fedfencev1.DeviceCount {
-		progress, err := rpc.NewProgressServiceClient(c.httpClients[pki.RoleResearcher], c.getURL(1)).GetRoundProgress(c.ctx, &fedfencev1.GetRoundProgressRequest{StudyId: 1})
+		progress, err := rpc.NewProgressServiceClient(c.httpClients[pki.RoleAuditor], c.getURL(1)).GetRoundProgress(c.ctx, &fedfencev1.GetRoundProgressRequest{StudyId: 1})
 		require.NoError(t, err)
 		return progress.GetDeviceCounts()
 	}

@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
 // filterResponse passes a response about studies through package disclosure, and replaces its fields.
@@ -36,12 +37,20 @@ type termsKey struct {
 	approvalPosition uint64
 }
 
-// classifyStudy implements disclosure.Filter.FindStudy. Earlier terms count, because
-// budgets that were spent under their criteria affect every later count.
+// estimatesPrivateCounts reports whether the next round of every private study has estimates_count.
+func (s *server) estimatesPrivateCounts() bool {
+	return s.ledger.GetState().ClusterVersion >= statemachine.ArchiveClusterVersion
+}
+
+// classifyStudy implements disclosure.Filter.FindStudy. A study whose rounds have had no estimates keeps its exact counts until its
+// next round, unless it has had criteria. Earlier terms count, because budgets that were spent under their criteria affect every later count.
 func (s *server) classifyStudy(id uint32) (*fedfencev1.Study, bool, error) {
 	study, err := s.ledger.GetStudy(id)
 	if err != nil || !consent.GetPrivacy(study.GetTerms()).IsPrivate() {
 		return study, false, err
+	}
+	if last := study.GetLastRound(); last.GetEstimatesCount() || last == nil && s.estimatesPrivateCounts() {
+		return study, true, nil
 	}
 	key := termsKey{id, study.GetTerms().GetApprovalPosition()}
 	if cached, found := s.revealsEligibility.Load(key); found {

@@ -43,7 +43,7 @@ func TestPatientsSeeOnlyApprovedTerms(t *testing.T) {
 	terms.Texts[0].Description = "Licensed to insurers."
 	amended, err := owner.AmendTerms(c.ctx, &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: c.encodeTerms(2, terms)})
 	require.NoError(t, err)
-	require.Equal(t, []uint32{1, 1, 0}, []uint32{amended.GetCoveringCount(), amended.GetUncoveredCount(), amended.GetEditorialUncoveredCount()})
+	require.Equal(t, []uint32{0, 0, 0}, []uint32{amended.GetCoveringCount(), amended.GetUncoveredCount(), amended.GetEditorialUncoveredCount()}, "a private study withholds the counts")
 	for _, outsider := range outsiders {
 		require.NotContains(t, c.listStudies(outsider)[0].String(), "insurers")
 	}

@@ -81,6 +81,10 @@ func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequ
 	if request.GetAcceptsPending() && s.isPublicationPending(ctx, request.GetCommand().GetPublish()) {
 		return &fedfencev1.CommitResponse{IsPending: true}, nil
 	}
+	if open := request.GetCommand().GetOpenRound(); open != nil {
+		// The rule is part of the record, so earlier records replay unchanged. It does not depend on the coordinator's release.
+		open.EstimatesPrivateCount = s.estimatesPrivateCounts()
+	}
 	result, err := s.proposeAsCaller(ctx, request.GetCommand())
 	if err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func TestCreateStudyValidatesAndIsIdempotent(t *testing.T) {
 		}
 		response, err := researcher.AmendTerms(c.ctx, amendment)
 		require.NoError(t, err)
-		require.Equal(t, []uint32{expectedVersion, 1, 1}, []uint32{response.GetStudy().GetTerms().GetVersion(), response.GetCoveringCount(), response.GetUncoveredCount()})
+		require.Equal(t, []uint32{expectedVersion, 0, 0}, []uint32{response.GetStudy().GetTerms().GetVersion(), response.GetCoveringCount(), response.GetUncoveredCount()}, "a private study withholds the counts")
 	}
 }
 

@@ -64,6 +64,8 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.AbortRound.turn_update": ArchiveClusterVersion,
 	"fedfence.v1.AbortRound.arrivals":    ArchiveClusterVersion,
 
+	"fedfence.v1.OpenRound.estimates_private_count": ArchiveClusterVersion,
+
 	"fedfence.v1.ClippedShare.useful_share": ArchiveClusterVersion,
 	"fedfence.v1.FedAdam.damps_reversals":   ArchiveClusterVersion,
 

@@ -91,15 +91,17 @@ func (t *transaction) openRound(study *fedfencev1.Study, record *fedfencev1.Reco
 	if last := study.LastRound; t.ClusterVersion >= QuotaClusterVersion && last != nil && last.Terms.Version != study.Terms.Version {
 		t.retireExhausted(study.Id, t.findCoveringMandates(study.Id, study.Terms), record)
 	}
+	// Budgets that were spent under earlier criteria affect every later count.
+	hasSecretThreshold := consent.HasSecretThreshold(study.LastRound) || t.ClusterVersion >= QuotaClusterVersion && consent.RevealsEligibility(study.Terms)
+	estimatesCount := hasSecretThreshold || record.Command.GetOpenRound().EstimatesPrivateCount && consent.GetPrivacy(study.Terms).IsPrivate()
 	study.LastRound = &fedfencev1.Round{
 		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
 		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: cmp.Or(study.PendingQuery, study.InitialQuery),
 		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
-		// Budgets that were spent under earlier criteria affect every later count.
-		EstimatesCount: study.LastRound.GetEstimatesCount() || t.ClusterVersion >= QuotaClusterVersion && consent.RevealsEligibility(study.Terms),
+		EstimatesCount: estimatesCount, HasPublicThreshold: estimatesCount && !hasSecretThreshold,
 	}
 	t.setRound(study.LastRound)
-	if t.ClusterVersion >= ArchiveClusterVersion && study.LastRound.EstimatesCount && len(study.ThresholdSeed) == 0 {
+	if t.ClusterVersion >= ArchiveClusterVersion && hasSecretThreshold && len(study.ThresholdSeed) == 0 {
 		// An aggregator draws the request ID from crypto/rand, and no researcher can read this record.
 		study.ThresholdSeed = record.Command.RequestId
 	}

@@ -6,10 +6,10 @@ import (
 )
 
 // areBudgetsSpent returns the value of Study.privacy_budgets_spent at the end of a round.
-// It is false where counts are withheld, because only eligible patients spend their budgets.
+// It is false in a study that has had criteria, because only eligible patients spend their budgets.
 func (r rules) areBudgetsSpent(study *fedfencev1.Study) bool {
 	limits, mandates := consent.GetPrivacy(study.Terms), r.getMandates(study.Id)
-	if r.ClusterVersion < QuotaClusterVersion || !limits.IsPrivate() || study.LastRound.EstimatesCount ||
+	if r.ClusterVersion < QuotaClusterVersion || !limits.IsPrivate() || consent.HasSecretThreshold(study.LastRound) ||
 		consent.RevealsEligibility(study.LastRound.Terms) {
 		return false
 	}

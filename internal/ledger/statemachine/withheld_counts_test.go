@@ -63,3 +63,26 @@ func TestThresholdSeedIsSetOnceByTheFirstRoundWithCriteria(t *testing.T) {
 	require.Len(t, seeds[0], len(protocol.ID{}))
 	require.Equal(t, seeds[0], seeds[1])
 }
+
+func TestPrivateRoundEstimatesCountsOnlyIfItsRecordSaysSo(t *testing.T) {
+	s := newScript(t)
+	s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, "Other terms."), false)
+	s.requireAccepted(s.newPublication(s.grantMandate()))
+	require.False(t, s.getStudy().LastRound.EstimatesCount, "an earlier record replays unchanged")
+
+	for _, criteria := range [][]protocol.Criterion{nil, {{Column: scopes[0].Fields[0], Operator: "=", Value: "0"}}} {
+		if criteria != nil {
+			terms := newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, "")
+			terms.Criteria = criteria
+			s.approveAmendment(terms, false)
+		}
+		mandate, opening := s.grantMandate(), s.newOpening()
+		opening.command.GetOpenRound().EstimatesPrivateCount = true
+		s.requireAccepted(opening)
+		s.restartLedger()
+		require.True(t, s.getStudy().LastRound.EstimatesCount)
+		require.Equal(t, criteria == nil, s.getStudy().LastRound.HasPublicThreshold)
+		require.Equal(t, criteria == nil, len(s.getStudy().ThresholdSeed) == 0)
+		s.requireAccepted(s.newPublication(mandate))
+	}
+}

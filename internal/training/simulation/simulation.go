@@ -222,10 +222,11 @@ func (s *Simulation) runRound(ctx context.Context) (*Round, error) {
 
 // ReplayRound runs a round with the given choices. With those of a cluster's round, it gives that round's version bit for bit.
 func (s *Simulation) ReplayRound(ctx context.Context, plan Plan) (*Round, error) {
-	study, hash := s.study, sha256.Sum256(s.model)
+	study, hash, isPrivate := s.study, sha256.Sum256(s.model), s.terms.Privacy.IsPrivate()
 	study.LastRound = &fedfencev1.Round{
 		StudyId: study.GetId(), Number: plan.Number, Terms: study.GetTerms(), ParentVersion: study.GetHeadVersion(), ParentModelHash: hash[:],
-		Query: cmp.Or(study.GetPendingQuery(), study.GetInitialQuery()), EstimatesCount: consent.RevealsEligibility(study.GetTerms()),
+		Query: cmp.Or(study.GetPendingQuery(), study.GetInitialQuery()), EstimatesCount: isPrivate,
+		HasPublicThreshold: isPrivate && !consent.RevealsEligibility(study.GetTerms()),
 	}
 	study.ThresholdSeed = plan.ThresholdSeed
 	task, err := round.BuildTask(study, s.model)

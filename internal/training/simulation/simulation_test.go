@@ -229,7 +229,7 @@ func TestEvaluationsSpendTheEightReservedContributions(t *testing.T) {
 	require.NoError(t, err)
 	report, err := result.RunQuery(t.Context(), evaluation)
 	require.NoError(t, err)
-	require.EqualValues(t, 2000, report.ContributorCount)
+	require.InDelta(t, 2000, report.ContributorCount, 50, "the count is an estimate")
 	index := slices.IndexFunc(report.Metrics, func(metric query.NamedEstimate) bool { return metric.Name == query.MetricAccuracy })
 	accuracy, exact := report.Metrics[index], f.scoreModel(result.GetModel())[query.MetricAccuracy]
 	require.NotEqual(t, exact, accuracy.Value)

@@ -2,19 +2,37 @@ package rules
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
 
-// disclosureClusterVersion is the first at which every replica keeps P8.
-const disclosureClusterVersion = 3
+const (
+	// disclosureClusterVersion is the first at which every replica keeps P8.
+	disclosureClusterVersion = 3
+	// privateCountClusterVersion is the first at which the rounds of every private study estimate their counts.
+	privateCountClusterVersion = 4
+)
 
 // revealsEligibility relies on the workload, which never changes a study's criteria.
 func (s *study) revealsEligibility() bool {
 	terms := s.getReviewState(notEnded).terms
 	return terms.Privacy.Charge > 0 && len(terms.Criteria) > 0
+}
+
+// classifyRound returns estimates_count and has_public_threshold of the round that record opens.
+func (c *checker) classifyRound(record *v1.Record, s *study) (estimatesCount, hasPublicThreshold bool) {
+	if s.revealsEligibility() && record.GetFormatVersion() >= disclosureClusterVersion {
+		return true, false
+	}
+	// The replica that received the command may not have applied the upgrade yet.
+	isFlagged := record.GetCommand().GetOpenRound().GetEstimatesPrivateCount()
+	c.expectCondition("P8/private-round-estimates", isFlagged || record.GetFormatVersion() < privateCountClusterVersion ||
+		record.GetTimeMs() < c.ConvertToUnixMs(c.UpgradeEnd), "position %d lacks estimates_private_count", record.GetPosition())
+	estimatesCount = isFlagged && s.getReviewState(notEnded).terms.Privacy.Charge > 0
+	return estimatesCount, estimatesCount
 }
 
 // checkEstimate implements "Who takes part" of docs/reference/privacy.md. An aggregator of an earlier release draws no estimate.
@@ -36,10 +54,12 @@ func (c *checker) checkEstimate(round *v1.Round, version *v1.Version) {
 
 // checkWithheldCounts returns whether read is a researcher's that lacks exact counts. hasCounts describes its response.
 func (c *checker) checkWithheldCounts(read trace.Read, known uint64, hasCounts bool, response any) bool {
-	if !read.IsByOwner || !c.studies[read.Study].revealsEligibility() {
+	s := c.studies[read.Study]
+	index := slices.IndexFunc(s.rounds, (*v1.Round).GetEstimatesCount)
+	if !read.IsByOwner || !s.revealsEligibility() && index < 0 {
 		return false
 	}
-	if c.getRecord(known).GetFormatVersion() >= disclosureClusterVersion {
+	if c.getRecord(known).GetFormatVersion() >= disclosureClusterVersion && (s.revealsEligibility() || s.rounds[index].GetOpenPosition() <= known) {
 		c.expectCondition("P8/no-exact-count", !hasCounts, "%+v returned %v", read.Call, response)
 	}
 	return !hasCounts

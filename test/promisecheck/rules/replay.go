@@ -208,9 +208,10 @@ func (c *checker) openRound(record *v1.Record, s *study) {
 	c.expectCondition("compensation/round-is-payable", s.isPayable(config, state.message, payableCount),
 		"position %d opens a round that the budget of %v cannot pay after %v", record.GetPosition(), config, s.compensationPaid)
 	s.roundConfigs = append(s.roundConfigs, config)
+	estimatesCount, hasPublicThreshold := c.classifyRound(record, s)
 	s.rounds = append(s.rounds, &v1.Round{
 		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message,
-		Query: cmp.Or(s.GetPendingQuery(), s.GetInitialQuery()), EstimatesCount: s.revealsEligibility() && record.GetFormatVersion() >= disclosureClusterVersion,
+		Query: cmp.Or(s.GetPendingQuery(), s.GetInitialQuery()), EstimatesCount: estimatesCount, HasPublicThreshold: hasPublicThreshold,
 		ParentVersion: head.GetNumber(), ParentModelHash: head.GetModelHash(), OpenPosition: record.GetPosition(),
 		OpenTimeMs: record.GetTimeMs(), CloseTimeMs: record.GetTimeMs() + int64(s.GetConfig().GetDurationMs()),
 	})

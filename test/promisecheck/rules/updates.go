@@ -112,7 +112,7 @@ func (c *checker) checkAbort(round *v1.Round, abort *v1.AbortRound, acceptedCoun
 
 // getMaxThreshold allows for the secret threshold of a study with criteria.
 func getMaxThreshold(round *v1.Round) int {
-	if round.GetEstimatesCount() {
+	if round.GetEstimatesCount() && !round.GetHasPublicThreshold() {
 		return 2 * int(round.GetTerms().GetMinContributorCount())
 	}
 	return int(round.GetTerms().GetMinContributorCount())

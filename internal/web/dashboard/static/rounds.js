@@ -61,7 +61,7 @@ function createLiveCounts(devices, uploadsWithheld) {
 export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount, uploadsWithheld, mandates, diagnostics }) {
   const round = study.lastRound;
   const supply = mandates && createElement('p', { class: 'muted' }, study.countsWithheld
-    ? `Patients who have signed: ${formatCount(mandates.total)}. Exact counts of devices would reveal which of them are eligible, so each version has an estimate.`
+    ? `Patients who have signed: ${formatCount(mandates.total)}. Exact counts of devices would reveal which of them contribute, so each version has an estimate.`
     : `Patients who can contribute: ${formatCount(mandates.covering)}`);
   if (!mandates || round?.state !== 'ROUND_STATE_OPEN') {
     renderInto('live-round', createElement('h2', {}, round?.state === 'ROUND_STATE_OPEN' ? `Round ${round.number}` : 'No open round'), supply);
