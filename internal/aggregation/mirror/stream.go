@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
@@ -25,6 +26,8 @@ const (
 	recordSize = 16 << 10
 	// A write shows progress in chunks. Their size doubles from recordSize up to maxChunkSize while each takes less than fastChunkTime.
 	maxChunkSize, fastChunkTime = 128 << 10, 10 * time.Millisecond
+	// bulkChunkSize replaces maxChunkSize on a socket that shows progress within a chunk. Each system call wakes the mirror.
+	bulkChunkSize = 1 << 20
 	// progressInterval is well below the shortest silence timeout.
 	progressInterval = 50 * time.Millisecond
 	// streamTimeout bounds the wait for a batch and its transfer. It frees the connection of a machine that has lost power.
@@ -41,13 +44,27 @@ type Stream struct {
 	silenceTimeout time.Duration
 	flushSocket    func() error
 	// The current chunk has chunkByteCount of chunkSize bytes.
-	chunkByteCount, chunkSize int
-	chunkStartTime            time.Time
+	chunkByteCount, chunkSize, chunkSizeLimit int
+	chunkStartTime                            time.Time
 }
 
 // NewStream takes ownership of connection, whose writes may wait for flushSocket.
 func NewStream(connection net.Conn, flushSocket func() error) *Stream {
-	return &Stream{connection: connection, input: bufio.NewReader(connection), flushSocket: flushSocket, chunkSize: recordSize}
+	return &Stream{connection: connection, input: bufio.NewReader(connection), flushSocket: flushSocket, chunkSize: recordSize, chunkSizeLimit: maxChunkSize}
+}
+
+// EnableBulkWrites raises the size of chunks if socket, to which the stream's connection writes, can report partial writes.
+func (s *Stream) EnableBulkWrites(socket *netconn.Coalescing) {
+	if netconn.EnableBulkWrites(socket.Conn, s.recordPartialWrite) {
+		// The threshold leaves space for the records' overhead, so that only finishChunk flushes.
+		s.chunkSizeLimit, socket.FlushThresholdBytes = bulkChunkSize, 2*bulkChunkSize
+	}
+}
+
+func (s *Stream) recordPartialWrite() error {
+	now := time.Now()
+	s.call.RecordProgress(now, 0)
+	return s.connection.SetWriteDeadline(now.Add(s.silenceTimeout))
 }
 
 // Close closes the connection.
@@ -106,7 +123,7 @@ func (s *Stream) finishChunk() error {
 	if s.call.RecordProgress(now, s.chunkByteCount); s.chunkByteCount > 0 && now.Sub(s.chunkStartTime) >= fastChunkTime {
 		s.chunkSize = recordSize
 	} else if s.chunkByteCount >= s.chunkSize {
-		s.chunkSize = min(2*s.chunkSize, maxChunkSize)
+		s.chunkSize = min(2*s.chunkSize, s.chunkSizeLimit)
 	}
 	s.chunkByteCount = 0
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/hugepage"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -46,6 +47,7 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*BlockSize, err)
 	}
+	hugepage.AdviseRegion(store.region)
 	return store, nil
 }
 

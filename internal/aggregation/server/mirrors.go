@@ -127,7 +127,9 @@ func (s *server) dialMirror(peer view.Peer, timeout time.Duration) (*mirror.Stre
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	return mirror.NewStream(records, socket.Flush), nil
+	stream := mirror.NewStream(records, socket.Flush)
+	stream.EnableBulkWrites(socket)
+	return stream, nil
 }
 
 func (s *server) runAdoption(ctx context.Context) {

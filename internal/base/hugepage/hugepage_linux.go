@@ -48,6 +48,9 @@ func AdviseHeap(growthBytes int) {
 	runtime.GC()
 }
 
+// AdviseRegion applies to the untouched pages of region, which must be a result of mmap.
+func AdviseRegion(region []byte) { _ = unix.Madvise(region, unix.MADV_HUGEPAGE) }
+
 // listMappings returns nil if /proc is not mounted.
 func listMappings() (mappings []*procfs.ProcMap) {
 	if process, err := procfs.Self(); err == nil {

@@ -7,3 +7,6 @@ func AdviseExecutable() {}
 
 // AdviseHeap does nothing here.
 func AdviseHeap(int) {}
+
+// AdviseRegion does nothing here.
+func AdviseRegion([]byte) {}

@@ -2,16 +2,17 @@
 package netconn
 
 import (
+	"cmp"
 	"net"
 	"slices"
-
-	"github.com/valyala/bytebufferpool"
+	"sync"
 )
 
-// maxCoalescedBytes bounds the buffer of a Coalescing.
+// maxCoalescedBytes is the default of Coalescing.FlushThresholdBytes.
 const maxCoalescedBytes = 256 << 10
 
-var buffers bytebufferpool.Pool
+// buffers keeps large buffers also among many small writes, so that a rare large message allocates none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Coalescing delays writes until the next read. The end of a TLS handshake and
 // all records of a message then leave in one system call, and wake the peer
@@ -20,7 +21,10 @@ var buffers bytebufferpool.Pool
 // Until StopCoalescing, only Close and the deadlines are safe for concurrent use.
 type Coalescing struct {
 	net.Conn
-	pending    *bytebufferpool.ByteBuffer
+	// FlushThresholdBytes, unless 0, is the number of delayed bytes from which a Write flushes.
+	FlushThresholdBytes int
+
+	pending    *[]byte
 	writeError error
 	stopped    bool
 }
@@ -31,10 +35,10 @@ func (c *Coalescing) ReserveOutput(size int) []byte {
 		return make([]byte, 0, size)
 	}
 	if c.pending == nil {
-		c.pending = buffers.Get()
+		c.pending = buffers.Get().(*[]byte)
 	}
-	c.pending.B = slices.Grow(c.pending.B, size)
-	return c.pending.B[c.pending.Len():]
+	*c.pending = slices.Grow(*c.pending, size)
+	return (*c.pending)[len(*c.pending):]
 }
 
 // Write implements net.Conn. It reports the error of an earlier flush.
@@ -43,10 +47,10 @@ func (c *Coalescing) Write(data []byte) (int, error) {
 		return c.Conn.Write(data)
 	}
 	if c.pending == nil {
-		c.pending = buffers.Get()
+		c.pending = buffers.Get().(*[]byte)
 	}
-	c.pending.B = append(c.pending.B, data...)
-	if c.pending.Len() >= maxCoalescedBytes {
+	*c.pending = append(*c.pending, data...)
+	if len(*c.pending) >= cmp.Or(c.FlushThresholdBytes, maxCoalescedBytes) {
 		return len(data), c.Flush()
 	}
 	return len(data), c.writeError
@@ -63,8 +67,9 @@ func (c *Coalescing) Read(buffer []byte) (int, error) {
 func (c *Coalescing) Flush() error {
 	if c.pending != nil {
 		if c.writeError == nil {
-			_, c.writeError = c.Conn.Write(c.pending.B)
+			_, c.writeError = c.Conn.Write(*c.pending)
 		}
+		*c.pending = (*c.pending)[:0]
 		buffers.Put(c.pending)
 		c.pending = nil
 	}

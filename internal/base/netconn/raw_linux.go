@@ -10,8 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxTransferBytes keeps one system call short, since the scheduler cannot preempt it.
-const maxTransferBytes = 256 << 10
+const (
+	// maxTransferBytes keeps one system call short, since the scheduler cannot preempt it.
+	maxTransferBytes = 256 << 10
+	// maxBulkTransferBytes replaces it after EnableBulkWrites. Such a call takes under a millisecond.
+	maxBulkTransferBytes = 1088 << 10
+)
 
 // UseRawCalls returns a connection that reads and writes without telling the Go
 // scheduler. An ordinary system call in an otherwise idle process wakes the
@@ -28,6 +32,7 @@ func UseRawCalls(conn net.Conn) net.Conn {
 	}
 	c := &rawConn{Conn: conn, raw: raw}
 	c.reads.trap, c.writes.trap = unix.SYS_RECVFROM, unix.SYS_SENDTO
+	c.reads.maxBytes, c.writes.maxBytes = maxTransferBytes, maxTransferBytes
 	c.reads.attempt, c.writes.attempt = c.reads.makeCall, c.writes.makeCall
 	return c
 }
@@ -36,18 +41,37 @@ type rawConn struct {
 	net.Conn
 	raw           syscall.RawConn
 	reads, writes direction
+	// reportPartialWrite may be nil. writes.mutex guards it.
+	reportPartialWrite func() error
+}
+
+// EnableBulkWrites lets conn pass about 1 MiB to the kernel at once. Whenever the kernel has taken only a part of
+// a Write, it calls reportPartialWrite, which may change the deadlines, and whose error ends the Write.
+// It returns false, and does nothing, unless conn is a result of UseRawCalls, or wraps one with a NetConn method.
+func EnableBulkWrites(conn net.Conn, reportPartialWrite func() error) bool {
+	switch conn := conn.(type) {
+	case *rawConn:
+		conn.writes.mutex.Lock()
+		defer conn.writes.mutex.Unlock()
+		conn.writes.maxBytes, conn.reportPartialWrite = maxBulkTransferBytes, reportPartialWrite
+		return true
+	case interface{ NetConn() net.Conn }:
+		return EnableBulkWrites(conn.NetConn(), reportPartialWrite)
+	}
+	return false
 }
 
 func (c *rawConn) NetConn() net.Conn { return c.Conn }
 
 // direction holds the arguments and results of a call, so that it needs no closure.
 type direction struct {
-	mutex   sync.Mutex
-	trap    uintptr
-	attempt func(descriptor uintptr) bool
-	buffer  []byte
-	count   uintptr
-	errno   unix.Errno
+	mutex    sync.Mutex
+	trap     uintptr
+	maxBytes int
+	attempt  func(descriptor uintptr) bool
+	buffer   []byte
+	count    uintptr
+	errno    unix.Errno
 }
 
 // makeCall returns false if the caller must wait for the socket.
@@ -59,7 +83,7 @@ func (d *direction) makeCall(descriptor uintptr) bool {
 }
 
 func (d *direction) transferBytes(operation string, await func(func(uintptr) bool) error, buffer []byte) (int, error) {
-	d.buffer = buffer[:min(len(buffer), maxTransferBytes)]
+	d.buffer = buffer[:min(len(buffer), d.maxBytes)]
 	err := await(d.attempt)
 	d.buffer = nil
 	switch {
@@ -90,7 +114,9 @@ func (c *rawConn) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var count int
 		count, err = c.writes.transferBytes("write", c.raw.Write, data[writtenCount:])
-		writtenCount += count
+		if writtenCount += count; err == nil && writtenCount < len(data) && c.reportPartialWrite != nil {
+			err = c.reportPartialWrite()
+		}
 	}
 	return writtenCount, err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 )
 
 const (
@@ -19,23 +18,18 @@ const (
 	maxRecordsPerKey = 1 << 24
 )
 
-// recordBuffer lets one system call read several records.
-type recordBuffer = [4 * (recordHeaderSize + maxCiphertextSize)]byte
-
-var (
-	recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
-
-	errKeyExhausted = errors.New("the TLS connection has sent the maximum number of records under one key")
-)
+var errKeyExhausted = errors.New("the TLS connection has sent the maximum number of records under one key")
 
 // fillInput reads until c.input has byteCount bytes. After an error of the socket it can be called again.
 func (c *Conn) fillInput(byteCount int) error {
 	for len(c.input) < byteCount {
 		if c.buffer == nil {
-			c.buffer = recordBuffers.Get().(*recordBuffer)
+			c.buffer = acquireBuffer()
+		} else if len(c.input) == cap(c.input) {
+			c.enlargeBuffer() // The last read has filled the buffer, so the socket probably has more input.
 		}
 		if len(c.input) == 0 || cap(c.input) < byteCount {
-			c.input = c.buffer[:copy(c.buffer[:], c.input)]
+			c.input = c.buffer.bytes[:copy(c.buffer.bytes, c.input)]
 		}
 		count, err := c.Conn.Read(c.input[len(c.input):cap(c.input)])
 		if c.input = c.input[:len(c.input)+count]; count == 0 && err != nil {
@@ -48,10 +42,22 @@ func (c *Conn) fillInput(byteCount int) error {
 	return nil
 }
 
+// enlargeBuffer moves c.input to a large buffer, if it is not in one and one is available.
+func (c *Conn) enlargeBuffer() {
+	if c.buffer.isLarge() {
+		return
+	}
+	if large := acquireLargeBuffer(); large != nil {
+		c.input, c.plaintext = large.bytes[:copy(large.bytes, c.input)], nil
+		c.buffer.returnToPool()
+		c.buffer = large
+	}
+}
+
 // releaseBuffer leaves an idle connection without a buffer.
 func (c *Conn) releaseBuffer() {
 	if c.buffer != nil && len(c.input) == 0 && len(c.plaintext) == 0 {
-		recordBuffers.Put(c.buffer)
+		c.buffer.returnToPool()
 		c.buffer, c.input, c.plaintext = nil, nil, nil
 	}
 }
@@ -125,9 +131,9 @@ func (c *Conn) writeRecords(contentType byte, content []byte) error {
 	buffered, isBuffered := c.Conn.(bufferedConn)
 	var buffer []byte
 	if !isBuffered {
-		pooled := recordBuffers.Get().(*recordBuffer)
-		defer recordBuffers.Put(pooled)
-		buffer = pooled[:0]
+		pooled := acquireBuffer()
+		defer pooled.returnToPool()
+		buffer = pooled.bytes[:0]
 	}
 	for fragment := range slices.Chunk(content, maxPlaintextSize) {
 		if c.writeError == nil && c.outbound.sequenceNumber >= maxRecordsPerKey {
