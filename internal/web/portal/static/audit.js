@@ -87,6 +87,8 @@ export function getPreviousPosition(audit, studyId) {
 
 export const getLatestMandate = (audit, studyId) => listEvents(audit).find((event) => event.scope && event.studyId === studyId);
 
+export const findEndingRevocation = (audit, { position, studyId }) => audit.revocations.find((event) => event.position > position && affectsStudy(event, studyId));
+
 export const listActiveMandates = (audit) => audit.mandates.filter(({ state }) => state === 'ACTIVE');
 export const countContributions = (mandates) => mandates.reduce((sum, { contributionCount }) => sum + contributionCount, 0);
 

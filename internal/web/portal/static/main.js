@@ -5,11 +5,11 @@ import { observeCosigning } from './cosigning.js';
 import { resumeDeviceWrites } from './device-writes.js';
 import { closeDialog, getOpenDialog } from './dialog.js';
 import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
-import { saveRoute, startNavigation } from './navigation.js';
+import { getRoute, saveRoute, startNavigation } from './navigation.js';
 import { resumePendingWork } from './patient.js';
 import { observePersistence } from './persistence.js';
 import { resumeRecoverySetup } from './recovery.js';
-import { isOutdated, refreshForRoute, refreshState } from './refresh.js';
+import { isOutdated, refreshForRoute, refreshShownState, refreshState } from './refresh.js';
 import { listPendingWrites, openAnswerChannel, resumeRevocations } from './revocations.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getOwnerId, getState, hasStorageFailed, openStore } from './store.js';
@@ -23,6 +23,8 @@ import { renderStatus } from './view-status.js';
 import { renderStudies } from './view-studies.js';
 
 const REFRESH_INTERVAL_MS = 15_000;
+// Several navigations within this time share one refresh.
+const NAVIGATION_REFRESH_DELAY_MS = 50;
 const SECTION_RENDERERS = [
   renderNavigation, renderRecoveryForm, renderNewRecoveryCode, renderStudies, renderEarnings, renderPrivacy, renderDevices, renderHistory,
   renderAccount,
@@ -35,6 +37,7 @@ let linkDeviceKey = null;
 
 let shownOwnerId = '';
 let hadStorageFailed = false;
+let refreshTimer;
 
 /** The tab keeps the code until the patient submits it, because the URL loses its fragment. */
 function saveLinkCode(code) {
@@ -105,6 +108,11 @@ function handleStateChange() {
   renderPage();
 }
 
+function scheduleRefresh() {
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(refreshShownState, NAVIGATION_REFRESH_DELAY_MS);
+}
+
 async function registerServiceWorker() {
   // See serviceWorkerPaths in release.go.
   const rules = { createScriptURL: () => '/service-worker-4.js' };
@@ -115,8 +123,11 @@ async function registerServiceWorker() {
 
 async function startPortal() {
   readFragment();
+  let shownView = getRoute().view;
   startNavigation(() => {
     refreshForRoute();
+    if (shownView !== getRoute().view) scheduleRefresh();
+    shownView = getRoute().view;
     renderPage();
   }, closeDialog);
   ignoreDoubleTaps();
@@ -132,7 +143,8 @@ async function startPortal() {
   });
   window.addEventListener('storage', resumeRevocations);
   window.addEventListener('online', refreshState);
-  document.addEventListener('visibilitychange', () => document.hidden || refreshState());
+  document.addEventListener('visibilitychange', () => document.hidden || refreshShownState());
+  window.addEventListener('focus', scheduleRefresh);
   for (let isFirst = true; ; isFirst = false) {
     const startTimeMs = performance.now();
     if (isFirst || !document.hidden) await refreshState();

@@ -1,13 +1,14 @@
 // Reads from the ledger: the configuration, the audit, the studies and receipts.
 
-import { copyContributions, parseAudit } from './audit.js';
+import { copyContributions, findEndingRevocation, findMandate, listActiveMandates, parseAudit } from './audit.js';
 import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCatalog } from './catalog.js';
 import { recordLedgerTime } from './clock.js';
 import { mergeDevices } from './devices.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
+import { findEntry } from './outbox.js';
 import { signAuditRequest } from './payload.js';
 import { selectUnrevokedStudies } from './refused-revocations.js';
-import { beginRestore, completeRestore, isRestoredCluster } from './restore.js';
+import { beginRestore, completeRestore, getMandateId, isRestoredCluster } from './restore.js';
 import { sleep } from './shared/dom.js';
 import { createEmptyState, getState, updateState } from './store.js';
 import { parseStudy } from './study.js';
@@ -121,6 +122,15 @@ function deleteReplacedKey(state) {
   Object.assign(state, createEmptyState(), { keyProblem: 'replaced', outcomes: state.outcomes.filter(({ result }) => result === 'OTHER_KEY') });
 }
 
+/** Compares audit with the stored one. The page's own revocations are in the outbox. */
+function recordExternalRevocations(state, audit) {
+  for (const mandate of state.audit ? listActiveMandates(state.audit) : []) {
+    const event = findMandate(audit, mandate)?.state === 'REVOKED' && findEndingRevocation(audit, mandate);
+    const isExternal = event?.kind === 'DEVICE' || (event?.kind === 'PATIENT' && event.nonce && !findEntry(state, event));
+    if (isExternal) state.externallyRevokedIds.push(getMandateId(mandate));
+  }
+}
+
 async function refreshAudit(identity, omitsContributions) {
   const startTimeMs = performance.now();
   const { studies, ...fetched } = await fetchLedgerState(identity, omitsContributions);
@@ -131,6 +141,7 @@ async function refreshAudit(identity, omitsContributions) {
     const earlierAudit = state.audit ?? state.beforeRestore?.audit;
     if (omitsContributions && earlierAudit) copyContributions(earlierAudit, fetched.audit);
     selectUnrevokedStudies(state, fetched.audit);
+    recordExternalRevocations(state, fetched.audit);
     Object.assign(state, fetched);
     mergeStudies(state, studies);
     completeRestore(state);
@@ -193,6 +204,13 @@ export function refreshState() {
   };
   queuedRefresh ??= runningRefresh.then(startRefresh, startRefresh);
   return queuedRefresh;
+}
+
+/** Refreshes what the patient has just turned to. The page says that it may be outdated unless the ledger answers soon. */
+export function refreshShownState() {
+  const startTimeMs = performance.now();
+  const noticeTimer = setTimeout(() => isKeyConfirmedSince(startTimeMs) || reportOutdatedAudit(), OUTDATED_NOTICE_DELAY_MS);
+  return refreshState().finally(() => clearTimeout(noticeTimer));
 }
 
 /** Waits for a refresh before the patient's decision is stored. After the timeout, the stored audit serves. */

@@ -10,7 +10,7 @@ const RECOVERY_INTERVAL_MS = 1_000;
 // So each group has a property with its owner, which only the releases that know the group write.
 const PROPERTIES_BY_OWNER_PROPERTY = {
   ownerId: ['catalogPosition', 'viewedTerms', 'beforeRestore', 'restoreLoss', 'revokedGrantPositions', 'dismissedRestorePosition'],
-  outboxOwnerId: ['outbox', 'removedDeviceKeys', 'refusedChoices', 'replacedMandateIds', 'declinedMandateIds'],
+  outboxOwnerId: ['outbox', 'removedDeviceKeys', 'refusedChoices', 'replacedMandateIds', 'declinedMandateIds', 'externallyRevokedIds'],
 };
 
 export function createEmptyState() {
@@ -57,6 +57,8 @@ export function createEmptyState() {
     replacedMandateIds: [],
     declinedMandateIds: [],
     dismissedRestorePosition: 0,
+    // externallyRevokedIds are those of the mandates that the page showed as active until another browser or a device revoked them.
+    externallyRevokedIds: [],
   };
 }
 

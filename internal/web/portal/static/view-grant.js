@@ -16,6 +16,7 @@ import { openDeviceLink } from './view-devices.js';
 import { createBenchmarkBanner, getDeviceName } from './view-labels.js';
 import { createRestoredBudgetNotice, describeOwnerTotal, isBudgetSpent } from './view-privacy.js';
 import { createDifferenceList, createTermsList, getStudyTitle } from './view-terms.js';
+import { addOutcome, clearOutcomes } from './writes.js';
 
 const DURATIONS_IN_DAYS = [30, 180, 365];
 const DEFAULT_DURATION_IN_DAYS = 365;
@@ -72,6 +73,16 @@ function createTermsContent(state, study, mandate) {
   ];
 }
 
+/** Closing the form cancels a signature that waits for the ledger. The patient may think that they have joined. */
+function reportClosedForm({ identity }, grant) {
+  const write = { nonce: crypto.randomUUID(), studyId: grant.studyId, grant };
+  return updateState((state) => {
+    if (state.identity?.patientId !== identity.patientId) return;
+    clearOutcomes(state, write);
+    addOutcome(state, write, 'FORM_CLOSED');
+  });
+}
+
 /** The grant has the terms, the cluster and the previous position as of this call, whatever a later refresh brings. */
 export function openGrant(studyId) {
   const state = { ...getState() };
@@ -100,13 +111,14 @@ export function openGrant(studyId) {
     const deviceKeys = form.getAll('device');
     if (deviceKeys.length === 0 || deviceKeys.length > MAX_DEVICE_COUNT) return translateKey('selectDevice', { count: MAX_DEVICE_COUNT });
     await refreshBeforeDecision();
-    if (getOpenDialog() !== dialog) return null;
+    const choices = { ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys };
+    if (getOpenDialog() !== dialog) return reportClosedForm(state, choices);
     const removedKey = deviceKeys.find((key) => isDeviceRemoved(getState(), key));
     if (removedKey) {
       dialog.querySelector(`[value="${removedKey}"]`).parentElement.remove();
       return translateKey('deviceWasRemoved', { name: createUserText(getDeviceName(state, removedKey)) });
     }
-    return grantConsent(state, [{ ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys }]);
+    return grantConsent(state, [choices]);
   };
   openDialog({ title, content, submitKey: 'sign', handleSubmit, handleSuccess: showStatus });
 }

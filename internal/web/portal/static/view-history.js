@@ -73,9 +73,11 @@ function openAmendment({ previousDocument, termsDocument, timeMs }) {
 function createHistoryItem({ position, timeMs, kind, studyId }, text, links, cosigningText) {
   // A removal has one event for each mandate that it ended.
   const id = kind === 'DEVICE_REMOVAL' ? `${position}-${studyId}` : position;
+  // The ledger has only the time of arrival, and these writes wait as long as their sender is offline.
+  const detailKey = ['PATIENT', 'DEVICE', 'DEVICE_REMOVAL'].includes(kind) ? 'revocationDetail' : 'eventDetail';
   return createElement('li', {},
     createElement('p', { id: `event-${id}` }, text),
-    createElement('p', { class: 'muted' }, translateKey('eventDetail', { time: formatTime(timeMs), position })),
+    createElement('p', { class: 'muted' }, translateKey(detailKey, { time: formatTime(timeMs), position })),
     cosigningText && createElement('p', { id: `cosigning-${id}`, class: 'muted' }, cosigningText),
     createElement('div', { class: 'row' }, Object.entries(links).map(([prefix, link]) =>
       link && createButton(`${prefix}-${id}`, 'link', translateKey(link[0]), link[1], { 'aria-describedby': `event-${id}` }))));

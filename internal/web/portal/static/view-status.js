@@ -1,12 +1,13 @@
 // The messages at the top of the page: pending writes, their outcomes, and failures.
 
-import { affectsStudy, listActiveMandates, listEvents } from './audit.js';
+import { affectsStudy, getLatestMandate, listActiveMandates, listEvents } from './audit.js';
 import { getInvitedPatientId } from './codes.js';
+import { describeStudy } from './consent-state.js';
 import { describeCosigning } from './cosigning.js';
 import { formatCount, formatDate, formatTime, translateKey, translateValue } from './language.js';
 import { resolveStudy } from './outbox.js';
 import { isKeyConfirmedSince, isOutdated, refreshState } from './refresh.js';
-import { getLatestRestore } from './restore.js';
+import { getLatestRestore, getMandateId } from './restore.js';
 import { hasForeignRevocation } from './revocations.js';
 import { createButton, createUserText, renderInto } from './shared/dom.js';
 import { canEnroll, hasStorageFailed, isKeyRemovalPending, updateState } from './store.js';
@@ -16,7 +17,7 @@ import { createRenewalBanner } from './view-renewal.js';
 import { createAmendmentBanner } from './view-studies.js';
 
 // After these rejections of a grant, the patient's decision may still stand.
-const REOPEN_KEYS_BY_REASON = { TERMS_CHANGED: 'showChanges', DEVICE_REMOVED: 'review', REQUEST_EXPIRED: 'review', CLUSTER_VERSION: 'review' };
+const REOPEN_KEYS_BY_REASON = { TERMS_CHANGED: 'showChanges', DEVICE_REMOVED: 'review', REQUEST_EXPIRED: 'review', CLUSTER_VERSION: 'review', FORM_CLOSED: 'review' };
 
 /** Returns the parameters of a message about a write or its outcome. */
 function describeWrite(state, { studyId, studyTitle, deviceKey, deviceName }) {
@@ -27,6 +28,8 @@ function createPendingBanner(state, write) {
   const revocationKey = write.deviceKey ? 'pendingRemoval' : 'pendingRevocation';
   return createBanner('warning', 'pendingHeading', [translateKey(write.grant ? 'pendingGrant' : revocationKey, describeWrite(state, write))]);
 }
+
+const awaitsDevice = (state, studyId) => state.studies.some((study) => study.id === studyId && ['ACTIVE', 'PAUSED'].includes(describeStudy(state, study).consentState));
 
 function createOutcomeBanner(state, storedOutcome, index) {
   const outcome = storedOutcome.clusterId && state.identity ? resolveStudy(state, storedOutcome) : storedOutcome;
@@ -48,7 +51,7 @@ function createOutcomeBanner(state, storedOutcome, index) {
   // Another browser or the registrar may have reversed the write since.
   const isActive = Boolean(state.audit) && listActiveMandates(state.audit).some(({ studyId }) => affectsStudy(outcome, studyId));
   const latestEvent = state.audit && listEvents(state.audit).find((event) => affectsStudy(event, outcome.studyId));
-  const paragraphs = outcome.isGrant ? [translateKey('savedGrant', { study }), translateKey('startSooner')] :
+  const paragraphs = outcome.isGrant ? [translateKey('savedGrant', { study }), isActive && awaitsDevice(state, outcome.studyId) && translateKey('startSooner')] :
     [translateKey('savedRevocation', { study }), describeCosigning(state, latestEvent), translateKey('notErased')];
   return isActive === outcome.isGrant && createBanner('success', 'savedHeading', paragraphs, dismissButton);
 }
@@ -70,6 +73,17 @@ function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition, key
   ], createButton('dismiss-restore', 'link', translateKey('close'), dismissBanner));
 }
 
+/** A revocation that waited in a closed browser also ends a later mandate, which the patient may not expect. */
+function createExternalRevocationBanner(state) {
+  const mandates = state.audit?.mandates.filter((mandate) => state.externallyRevokedIds.includes(getMandateId(mandate)) &&
+    mandate.state === 'REVOKED' && mandate === getLatestMandate(state.audit, mandate.studyId));
+  const dismissBanner = () => updateState((stored) => { stored.externallyRevokedIds = []; });
+  return mandates?.length > 0 && createBanner('warning', null, [
+    ...mandates.map(({ studyId }) => translateKey('revokedElsewhere', { study: formatStudy(state, studyId) })),
+    translateKey('lateRevocationNotice'),
+  ], createButton('dismiss-revoked', 'link', translateKey('close'), dismissBanner));
+}
+
 function createInvitationBanner({ identity, audit, keyProblem }, linkCode, linkTimeMs) {
   if (getInvitedPatientId(linkCode) !== identity.patientId) {
     return createBanner('warning', null, [translateKey(audit?.closureTimeMs ? 'invitationAfterClosure' : 'otherInvitation')]);
@@ -84,6 +98,7 @@ export function renderStatus(state, linkCode, linkTimeMs) {
     createBenchmarkBanner(state),
     createRestoreBanner(state),
     createRenewalBanner(),
+    createExternalRevocationBanner(state),
     createAmendmentBanner(state),
     state.audit?.closureTimeMs > 0 &&
       createBanner('warning', null, [translateKey('accountClosed', { date: formatDate(state.audit.closureTimeMs) })]),

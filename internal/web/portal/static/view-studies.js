@@ -20,7 +20,7 @@ import { formatPayment, getSearchText, getStudyTitle } from './view-terms.js';
 
 const BADGE_CLASSES = {
   ACTIVE: 'success', PENDING_GRANT: 'warning', PENDING_REVOCATION: 'warning', SIGNATURE_REQUIRED: 'warning', SUSPENDED: 'warning',
-  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning', EXCLUDED: 'warning', NO_READY_DEVICE: 'warning',
+  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning', EXCLUDED: 'warning', NO_READY_DEVICE: 'warning', UNCONFIRMED_EXPIRY: 'warning',
 };
 
 function openRevocation(studyId) {
@@ -53,8 +53,12 @@ function createStudyButtons({ study, mandate, consentState, canRevoke, canSign }
 }
 
 /** Reports whether a state that stops contributions applies only from the next round. An amendment may have lowered a budget. */
-function sparesOpenRound({ study, mandate, consentState }) {
-  if (consentState === 'BUDGET_EXHAUSTED') return study.termsDocument !== mandate.termsDocument;
+function sparesOpenRound(audit, { study, mandate, consentState }) {
+  if (consentState === 'BUDGET_EXHAUSTED') {
+    const followsLastContribution = ({ studyId, timeMs }) => studyId === study.id && timeMs > Math.max(mandate.timeMs, mandate.lastContributionTimeMs ?? 0);
+    const allowedContribution = ({ previousDocument }) => countRemainingContributions(audit, { ...study, termsDocument: previousDocument }, mandate) > 0;
+    return audit.amendments?.some((amendment) => followsLastContribution(amendment) && allowedContribution(amendment));
+  }
   return consentState === 'SIGNATURE_REQUIRED' || consentState === 'OWNER_INVALID';
 }
 
@@ -71,7 +75,8 @@ function createStudyCard(state, entry) {
     createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
     consentState && createElement('p', { class: `badge ${BADGE_CLASSES[badgeState] ?? ''}` },
       translateValue('state.', badgeState, { date: mandate && formatDate(mandate.expiryMs) })),
-    sparesOpenRound(entry) && createElement('p', { class: 'muted' }, translateKey('openRoundNotice')),
+    sparesOpenRound(state.audit, entry) && createElement('p', { class: 'muted' }, translateKey('openRoundNotice')),
+    mandate && !entry.isInForce && entry.obstacle && createElement('p', { class: 'muted' }, translateKey(`state.${entry.obstacle}`)),
     !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
     createElement('p', { class: 'muted' }, mandate ? translateKey(state.audit.omitsContributions ? 'contributionsUnavailable' : totalsKey, totals) : formatPayment(study.scope)),
     deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: deviceNames })),
