@@ -124,13 +124,19 @@ func (p *Participant[F]) Run(ctx context.Context) error {
 // uploads. If not, it returns a *protocol.Refusal.
 func (p *Participant[F]) Participate(ctx context.Context) (outcome Outcome, err error) {
 	isFinal := false
+	var keyErr error
 	_, sessionErr := p.runSession(ctx, untilOutcome, func(latest Outcome, latestErr error) {
-		if !isFinal {
+		if errors.Is(latestErr, ErrDeviceKeyReplaced) {
+			keyErr = latestErr
+		} else if !isFinal {
 			outcome, err, isFinal = latest, latestErr, !transport.IsRefusal(latestErr, protocol.CodeNoOpenRound)
 		}
 	})
 	if !isFinal {
 		err = errors.Join(sessionErr, err)
+	}
+	if keyErr != nil {
+		err = errors.Join(keyErr, err)
 	}
 	return outcome, err
 }

@@ -258,7 +258,7 @@ func (s *participantSession[F]) reportOutcome(outcome Outcome, err error) {
 
 // reportError passes on a failure that belongs to no study.
 func (s *participantSession[F]) reportError(err error) {
-	if err != nil && s.mode != untilOutcome {
+	if err != nil && (s.mode != untilOutcome || errors.Is(err, ErrDeviceKeyReplaced)) {
 		s.reportOutcome(Outcome{}, err)
 	}
 }

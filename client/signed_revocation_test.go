@@ -20,8 +20,8 @@ import (
 
 func TestRevocationThatALostKeyDidNotSignFailsOnce(t *testing.T) {
 	t.Parallel()
-	for _, study := range []uint32{1, protocol.AllStudies} {
-		p := newTestPhone(t)
+	for index, study := range []uint32{1, protocol.AllStudies, 1} {
+		p, usesSession := newTestPhone(t), index == 2
 		p.joinStudy(1)
 		// The device has never read the mandate, so it signs no write.
 		p.revokeOffline(study)
@@ -32,8 +32,14 @@ func TestRevocationThatALostKeyDidNotSignFailsOnce(t *testing.T) {
 				return new(fedfencev1.ListDeviceMandatesResponse), nil
 			}))
 		for _, expectedErr := range []error{client.ErrDeviceKeyReplaced, nil} {
-			linked, _ := p.startProcess(nil)
+			linked, participant := p.startProcess(trainConstant)
 			linked.Patient.PersistAt(path)
+			if usesSession && expectedErr != nil {
+				participant.AllStudies, participant.Study = false, mockStudy
+				_, err := participant.Participate(t.Context())
+				require.ErrorIs(t, err, expectedErr)
+				continue
+			}
 			require.ErrorIs(t, linked.Patient.ResendRevocations(t.Context()), expectedErr)
 		}
 	}

@@ -15,6 +15,22 @@ A phone learns only from an assignment that a model is not built in. It stores t
 
 Never storing a negative eligibility would be simpler, but the round in which a patient joins would then show when their records changed. Only a read without any record is now undecided.
 
+## Repeated failures
+
+The noise of a version, and of its count of contributors, hides whether one patient is in it. A device that uploads nothing looks like a patient who has left, and each patient's contributions stay within the budget.
+So zeros are needed only where the researcher reads exact counts. A device asks the ledger for `counts_withheld`, before it trains, so that the read does not depend on the result.
+
+| Option | Result |
+| --- | --- |
+| Stop checking in, with a backoff | Not built. The device would need a rule for trying again, and each try would cost a contribution. |
+| Never upload zeros | Not built. The estimate below needs some, and a single failure would take a contributor from a round at its minimum. |
+| **Upload zeros twice in a row, and then nothing until a turn succeeds** | A repaired app contributes in its next turn. A failing device occupies a place in the cohort, as in a study without privacy. |
+
+The first version omitted the zeros after every kind of failure. But a round at exactly its public minimum shows an absence without noise, and an aborted round costs no budget.
+A researcher writes each query, and can steer weights until chosen records overflow, so those two failures would have answered any number of questions. They always get zeros.
+
+The count rises with the charge and is reset after a success, so a process that crashes in every turn is counted too.
+
 ## In the exchange
 
 With n contributors at the default budget, the standard errors of the useful share are:

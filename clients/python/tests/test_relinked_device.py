@@ -133,7 +133,10 @@ def test_revoked_participant_retries_only_if_it_is_unlinked(
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])
-def test_revocation_that_a_lost_key_did_not_sign_fails_once(cluster, study, patient, device, is_earlier_release):
+@pytest.mark.parametrize("is_session", [False, True])
+def test_revocation_that_a_lost_key_did_not_sign_fails_once(
+    cluster, study, patient, device, is_earlier_release, is_session
+):
     request = device._build_request(study)
     complete_request = device._add_stored_mandates if is_earlier_release else device._complete_request
     device.store.apply_request(complete_request(request))
@@ -141,6 +144,6 @@ def test_revocation_that_a_lost_key_did_not_sign_fails_once(cluster, study, pati
     replace_device_key(device)
     relinked = LinkedPatient(cluster.build_client(), device.path)
     with pytest.raises(RejectionError, match=f"study {study.name}.*revoke it in the portal"):
-        relinked.resend_revocations()
+        ParticipantGroup(relinked, []).run_session() if is_session else relinked.resend_revocations()
     assert relinked.resend_revocations() == []
     assert list_states(patient) == ["active"]

@@ -177,6 +177,7 @@ def test_type_that_cannot_be_inspected_is_refused(vitals_study, adult_study, val
         (np.zeros((2, 2)), np.array(None), range(3)),
         SimpleNamespace(__dlpack__=pytest.fail),
         FRAME.pulse.to_dict(),
+        [{np.datetime64("2027-01-08"): 60}],
         [pd.cut(FRAME.pulse, 2), pd.Series(["a", None]), pd.Series([1, None], dtype="Int64")],
         [pa.array([[1], None]), pa.scalar(1), pa.table({"pulse": [1]})],
     ],

@@ -32,11 +32,13 @@ from fedfence.errors import (
     NotReadyError,
     RefusalError,
     RejectionError,
+    RepeatedFailureError,
     TrainingCodeError,
     UnavailableError,
 )
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
+from fedfence.revoker import DeviceKeyReplacedError
 from fedfence.schedule import LINKING_PERIOD_SECONDS, LINKING_READ_SECONDS, Schedule
 from fedfence.schedule_file import decode_schedule, encode_schedule
 from fedfence.session import CheckInResult, Selection, Session
@@ -182,11 +184,13 @@ class SessionLoop:
             # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.
             if self._background_read and not self._background_read.exception():
                 self._read_due_mandates(end_time)
+            self._check_replaced_key()
         except Exception as error:
             # The program may exit after an error, and each later session may end with the same.
             self._wait_for_revocation(end_time)
             if isinstance(error, NoMandateError) and (end_time < math.inf or not ends_when_idle):
                 self._retry_final_revocations(end_time)
+            self._check_replaced_key()
             raise
         finally:
             self._is_closed = True
@@ -198,6 +202,12 @@ class SessionLoop:
                 self._statuses.start_due_report(end_time)
                 self._statuses.wait_for_report()
             self._save_schedule()
+
+    def _check_replaced_key(self) -> None:
+        """The app must tell the patient, and no later session has this error."""
+        error = self._revocation.exception() if self._revocation and self._revocation.done() else None
+        if isinstance(error, DeviceKeyReplacedError):
+            raise error
 
     def _wait_for_revocation(self, end_time: float) -> None:
         while self._revocation and time.monotonic() < end_time and not self._stop_event.is_set():
@@ -217,6 +227,7 @@ class SessionLoop:
     def _run_step(self, end_time: float, ends_when_idle: bool) -> bool:
         """Do the most urgent work, or wait. Return whether the session continues."""
         session = self._session
+        self._check_replaced_key()
         self._resend_revocations()
         self._save_schedule()
         if session.results:
@@ -270,7 +281,10 @@ class SessionLoop:
     def _resend_revocations(self) -> None:
         now = time.monotonic()
         if self._revocation and self._revocation.done():
-            if error := self._revocation.exception():
+            if isinstance(error := self._revocation.exception(), DeviceKeyReplacedError):
+                # _check_replaced_key raises it on the session's thread.
+                return
+            if error:
                 _logger.warning("revocation has no receipt: %s", error)
             is_refused = error and not isinstance(error, UnavailableError)
             self._revocation, self._revocation_time = None, now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
@@ -415,15 +429,16 @@ class SessionLoop:
                 return
             if isinstance(error, NotReadyError) and (contributor := self._served.contributors[mandate.position]):
                 contributor.is_ready = False
-            # A private study turns every failure that a model can cause into zeros, so none arrives here.
+            # A private study turns every failure that a model can cause into zeros or a RepeatedFailureError.
             if isinstance(error, NotReadyError | TrainingCodeError | MissingColumnError):
                 self._statuses.record_status(mandate, error, is_turn=True)
             if self._is_single_round or (is_training_error and not self._is_group):
                 raise
             if isinstance(error, TrainingCodeError):
                 self._served.resume_times[mandate.position] = math.inf
+            has_traceback = is_training_error or isinstance(error, RepeatedFailureError)
             level = logging.INFO if code in _ROUTINE_REFUSALS else logging.WARNING
-            _logger.log(level, "study %d: no update: %s", study_id, error, exc_info=is_training_error)
+            _logger.log(level, "study %d: no update: %s", study_id, error, exc_info=has_traceback)
 
     def _start_turn(self, result: CheckInResult) -> None:
         mandate, contributor = result.mandate, self._served.contributors[result.mandate.position]

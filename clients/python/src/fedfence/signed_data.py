@@ -95,7 +95,7 @@ def _check_columns(data: Any, columns: Sequence[str]) -> None:
     index_names = data.index.names if hasattr(data, "iloc") else ()
     for name in (*getattr(data, "_fields", ()), *(names or ()), *index_names):
         # A number or a date labels a row.
-        if not (name is None or isinstance(name, Number | date) or name in columns):
+        if not (name is None or isinstance(name, Number | date | np.datetime64) or name in columns):
             raise TrainingCodeError(
                 f"the data has a {type(data).__name__} with a column other than {list(columns)}: "
                 "remove it, or return one flat DataFrame, structured array, mapping or list of mappings"
