@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 const qtcStudy = `terms: {purpose: research, currency: USD, description: Text., privacy: none, eligibility: [age >= 50]}
@@ -80,6 +83,6 @@ model: {file: `+ownModelPath+`}`)
 
 		require.NoError(t, os.WriteFile(dataPath, []byte("dose,response\n1,2\n"), 0o600))
 		p.requireDeviceStatus(1, "App too old: it cannot run this study. Update its app", "Ứng dụng quá cũ")
-		require.Contains(t, e.runCommand("study", "show", "line"), "Patients whose app cannot run the study: up to 10.")
+		require.Contains(t, e.runCommand("study", "show", "line", "--credential", provision.GetCredentialPath(e.Directory, pki.RoleReviewer)), "Patients whose app cannot run the study: up to 10.")
 	})
 }
