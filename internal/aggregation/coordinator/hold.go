@@ -47,7 +47,8 @@ func (p *publication) holdFirstAttempt(ctx context.Context) error {
 	if expectedCount < minExpectedRevocationCount || attemptTime > p.getMaxHoldTimeout() {
 		return nil
 	}
-	return p.requestHold(ctx, roaring.AndNot(roaring.Or(c.uniteAccepted(), c.findOrphans()), c.uncovered), max(attemptTime, exposedTime))
+	// A sum and a model can take several times as long as the bitmaps, and Publish ends the hold early.
+	return p.requestHold(ctx, roaring.AndNot(roaring.Or(c.uniteAccepted(), c.findOrphans()), c.uncovered), max(attemptTime, 2*exposedRoundTripCount*p.bitmapPassTime))
 }
 
 // requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
