@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -240,15 +241,17 @@ func BenchmarkPublicationOfTenCommons(b *testing.B) {
 	var remoteTime time.Duration
 	c.runRemotely = func(work func()) {
 		b.StopTimer()
-		startTime := time.Now()
+		startTime := timeutil.ReadCPUTime()
 		work()
-		remoteTime += time.Since(startTime)
+		remoteTime += timeutil.ReadCPUTime() - startTime
 		b.StartTimer()
 	}
+	startTime := timeutil.ReadCPUTime()
 	for b.Loop() {
 		require.True(b, c.publishRound().Equals(c.contributors))
 	}
-	b.ReportMetric(float64(remoteTime.Milliseconds())/float64(b.N*aggregatorCount), "aggregator-ms/op")
+	b.ReportMetric(float64((timeutil.ReadCPUTime()-startTime-remoteTime).Milliseconds())/float64(b.N), "coordinator-CPU-ms/op")
+	b.ReportMetric(float64(remoteTime.Milliseconds())/float64(b.N*aggregatorCount), "aggregator-CPU-ms/op")
 	b.ReportMetric(float64(c.collectedBytes)/1e6, "collected-MB/op")
 	b.ReportMetric(float64(c.ledgerBytes)/1e6, "ledger-MB/op")
 	b.ReportMetric(float64(c.passCount), "passes/op")
