@@ -8,6 +8,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
+// yieldIntervalBytes of payloads are subtracted between two yields, which takes about a millisecond. On a saturated core
+// each yield waits for a batch of device requests, and a collection subtracts every duplicate.
+const yieldIntervalBytes = 2 << 20
+
 // exclusionQueue holds the ended mandates that a round has not processed. The consent
 // stream takes only its lock, because the round's lock is held during a subtraction.
 type exclusionQueue struct {
@@ -88,7 +92,10 @@ func (r *round) subtractUpdate(sum tensor.Sum, mandate, weight uint32) {
 		r.format.AddParts(sum, parts, retained.scaleExponent, -int64(weight))
 	}
 	r.subtractionCount++
+	mustYield := r.subtractionCount%uint64(max(yieldIntervalBytes/r.format.GetPayloadSize(), 1)) == 0
 	r.mu.Unlock()
-	runtime.Gosched()
+	if mustYield {
+		runtime.Gosched()
+	}
 	r.mu.Lock()
 }
