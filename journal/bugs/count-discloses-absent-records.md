@@ -9,6 +9,7 @@
 - **Rejected:** The secret threshold for every private study. It needs up to twice `min_contributors`, so a running study with a cohort of 30 and the default minimum of 20 would stop for good at the upgrade.
   Zeros from a device without records would spend its budget before its first record.
 - **Test:** `TestResearcherGetsNoExactCountWithoutEligibilityCriteria`, `TestPrivateRoundEstimatesCountsOnlyIfItsRecordSaysSo`, and the promise checker's `P8/private-round-estimates`.
+- **Older cases:** `private-margin-undercoverage` and `compact-rounding-shrinks-update` pass once they read counts as a reviewer. `rare-outcome-not-converged` needs the same change, and was not rerun.
 - **Cost:** The researcher of a private study gets no statement and no exact count, and device statuses only from about 45 patients. Each version takes a full cohort's cost from the compensation budget.
   The estimate is at least its margin, 50 by default, so FedAvg takes shorter steps if fewer contribute to a larger cohort. In a simulation of its test, the pause for zeros takes a median of 11 versions of 100 contributors, not about 5, and 84 of 50, not about 15.
 - **Caused:** The count's margin kept a study of 20 devices that all sent zeros from pausing, which `TestPrivateStudyPausesIfItsUpdatesAreZeros` found. By the code, an estimate that is clamped to its margin also counted as zeros.

@@ -1,26 +1,30 @@
 # Default private training overstates an odds ratio in a cohort of 150
 
-- **Status:** fixed for linear classifiers
+- **Status:** fixed for linear classifiers with few features
 - **Found by:** An independent tester, a model.
 - **Symptom:** Five studies gave 5.1 to 6.0 for a pooled odds ratio of 3.4. With the same noise and `learning_rate: 0.012`, the tester's control was within 25%.
 - **Cause:** Below a cohort of about 330, `PrivatePlan.computeGradientBound` lowers the bound to save noise. Clipping then discounts the records that the model predicts badly.
 - **Fix:** A linear classifier weights rows by their input norm in place of clipping, at every cohort size. Those weights do not depend on the label.
-- **Test:** `TestPrivateDefaultsGiveThePooledOddsRatioOfASmallCohort`, which gives 3.7 for 3.4.
-- **Cost:** With 60 patients, coefficients are now too small. An MLP is still clipped.
+  With up to five features, the server's rate is at least that of a cohort of 330. That minimum falls with more features.
+- **Failed attempts:** At the small cohort's own rate, the unclipped model did not converge: with five features, 100 patients and a rare outcome, the test loss rose from 0.295 to 0.333.
+  The minimum rate for any number of features doubled the excess loss with 16 features and 60 patients, to 0.61.
+- **Test:** `TestPrivateDefaultsGiveThePooledOddsRatioOfASmallCohort`, which gives 3.8 for 3.4.
+- **Cost:** More noise. In `study simulate` with five features and three outcomes, the AUC fell by 0.002 to 0.010 with 100 patients, and by 0.006 to 0.021 with 60. The loss changed by -0.030 to +0.011.
+- **Remains:** With many features and few patients, coefficients are still off, as below. The pooled fit has a bias of its own there, which was not measured. An MLP is still clipped.
 
-[An earlier measurement](../decisions/row-weighting.md) found that these weights tripled the excess loss with 100 patients. That did not repeat on the data below, and rare outcomes were not measured again.
 Each cell is the mean of 16 offline studies with the default budget, 35 versions, a balanced outcome and independent normal features. It has the slope relative to the true one, and the excess log loss.
 
-| Features | Patients | Clipping | Weights by input norm |
+| Features | Patients | Clipping | Now |
 | --- | --- | --- | --- |
-| 1 | 60 | 1.68, 0.052 | 0.80, 0.014 |
-| 1 | 150 | 1.32, 0.018 | 1.00, 0.011 |
-| 4 | 60 | 1.39, 0.099 | 0.65, 0.063 |
-| 4 | 100 | 1.39, 0.054 | 0.87, 0.038 |
-| 4 | 250 | 1.26, 0.027 | 1.08, 0.025 |
-| 8 | 60 | 1.08, 0.179 | 0.47, 0.144 |
+| 1 | 60 | 1.68, 0.052 | 1.05, 0.018 |
+| 1 | 150 | 1.32, 0.018 | 1.01, 0.013 |
+| 4 | 60 | 1.39, 0.099 | 0.99, 0.109 |
+| 4 | 100 | 1.39, 0.054 | 1.02, 0.058 |
+| 4 | 250 | 1.26, 0.027 | 1.09, 0.028 |
+| 8 | 60 | 1.08, 0.179 | 0.60, 0.195 |
 | 8 | 150 | 1.33, 0.105 | 0.93, 0.093 |
 | 8 | 250 | 1.17, 0.063 | 1.00, 0.068 |
+| 16 | 60 | 1.04, 0.280 | 0.53, 0.255 |
 | 16 | 100 | 1.44, 0.241 | 0.91, 0.223 |
 | 16 | 150 | 1.61, 0.227 | 1.19, 0.217 |
 | 16 | 250 | 1.49, 0.167 | 1.32, 0.182 |

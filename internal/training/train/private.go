@@ -28,7 +28,8 @@ const (
 	// Without decay, its F1 drifts with the noise. See journal/bugs/long-private-run-loses-accuracy.md.
 	minBeatDecayVersions = 100
 	// minUnclippedSignalLevel is that of a cohort of about 330. Unclipped updates are short, so they do not converge at the rate of a lower level.
-	minUnclippedSignalLevel = 3
+	// With more than maxFullRateInputCount inputs, including the intercept, that minimum falls, because each adds noise.
+	minUnclippedSignalLevel, maxFullRateInputCount = 3, 6
 	// One in unitsPerActiveUnit hidden units starts with a bias of 1. Those units
 	// reach the intercept of a rare outcome, which the others would imitate with random functions of the inputs.
 	unitsPerActiveUnit = 4
@@ -128,7 +129,7 @@ func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
 	}
 	level := p.computeSignalLevel()
 	if p.ComputeMaxInputNorm() > 0 {
-		level = max(level, minUnclippedSignalLevel)
+		level = max(level, minUnclippedSignalLevel*min(1, maxFullRateInputCount/float64(1+len(p.Spec.Features))))
 	}
 	learningRate := gain * level / 3.5 / math.Sqrt(p.countAveragedRounds())
 	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: 0.5, Tau: roundToDigits(tau, 2), DecayVersions: p.VersionCount, DampsReversals: true}
