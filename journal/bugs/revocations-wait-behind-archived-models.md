@@ -1,6 +1,6 @@
 # Revocations wait behind a model's upload, which then detaches the archive
 
-- **Status:** fixed, unless contributors revoke during three uploads of one round, or the uploads take over 15 s. A first attempt failed, and was undone.
+- **Status:** fixed, unless an upload outlasts a hold while the round's own contributors keep revoking, or takes over 15 s. A first attempt failed, and was undone.
 - **Found by:** A model that reviewed the design. It was then reproduced on real processes.
 - **Symptom:** With models of 4 MiB whose uploads took 4 s, revocations took up to 2.06 s, and a healthy archive was detached 3 times in 45 s. A restore after the loss of all replicas was not complete.
   This fails safe: the delay ends at the detachment timeout, `status` reports the detachment, and such a restore suspends every mandate.
@@ -18,7 +18,7 @@
   - **A detached archive** gets candidates only while it has caught up and stores records in time. Otherwise it could never attach behind a steady stream of slow models.
 - **What remains, and why:** A contributor's revocation that arrives during an upload either precedes the `Publish`, and voids the upload, or follows it, and needs the model in the archive before its own record.
   The correction is as large as the model, and is itself the revoked update. So if contributors revoke faster than the store takes a model, either the round starves (P9), or a restored version lacks its model (P11), or revocations wait.
-  After three uploads or 15 s, the last applies, as before.
+  The last applies, as before, after three uploads or 15 s. It applies at once if the latest upload's speed predicts over 0.75 s, and the round's exclusions predict a revocation in that time.
 - **Measured:** Real processes, a mock bucket that takes 4 s for a model of 4 MiB, rounds of 3 s, six versions, and ten revocations a second by patients who do not contribute. Old and new alternated, on a shared machine.
   The host stole under 0.1% of the CPU time. Other tests shared the cores, most of all in the third new run. `archive verify` passed after each.
 
@@ -28,8 +28,19 @@
   | New | 51, 146, 544 | 98, 178, 710 | 0, 0, 0 | 51, 55, 60 |
   | New, 12 MiB as a derivation | 91 | 164 | 0 | 57 |
 
-- **Wrong guess:** The first version never uploaded some initial models, because staging canceled the transfer to the leader once two followers had the file.
+  `bench` with two studies of 1 MiB, rounds of 10 s, and 40 revocations a second, of which 1.5 exclude an update of each round. One run each, old / new:
+
+  | Upload, s | Revocation p99, ms | Round close to version, slowest, ms | |
+  | --- | --- | --- | --- |
+  | 0.2 | 164 / 39 | 286 / 562 | Before the prediction, which does not apply here |
+  | 0.6 | 586 / 46 | 1,061 / 1,665 | |
+  | 1.5 | 1,485 / 1,497 | 1,617 / 1,670 | |
+  | 1.5 | 1,510 / 1,492 | 1,661 / 5,427 | Before the prediction: three useless uploads, and no round on time |
+  | 4 | 220 / 1,600 | 218 / 5,169 | Before the prediction. The old build's times show that it was detached throughout. |
+
+  Four such pairs at once overloaded the cores, and missed their expectations in both builds. With uploads of 4 s, the new build's slowest revocation then took 2.1 s.
+- **Wrong guesses:** A limit of three uploads seemed enough for a storm, but made every round late. The first version never uploaded some initial models, because staging canceled the transfer to the leader once two followers had the file.
 - **Test:** `TestRevocationDoesNotWaitBehindTheUploadOfAPublishedModel` and `...OfAnInitialModel`, `TestRejectedCandidatesAreUnreadableAndDoNotStarveTheirRound`, `TestNewLeaderUploadsTheCandidateAgain`,
-  `TestPublicationDoesNotWaitForAnArchiveThatStoresNothing` and `TestCandidateIsReadableOnlyThroughItsReference`. `TestKnownBugFourthCandidateOfARoundDetachesTheArchive` shows the remainder.
+  `TestPublicationDoesNotWaitForAnArchiveThatStoresNothing`, `TestUploadIsSkippedOnlyIfItOutlastsAHoldAndARevocationIsExpected`, `TestRoundStopsWaitingForAStalledUpload` and `TestCandidateIsReadableOnlyThroughItsReference`. `TestKnownBugFourthCandidateOfARoundDetachesTheArchive` shows the remainder.
 - **Cost:** A slow store now slows the rounds of large studies, where it used to be detached. A large publication takes one more call to the leader, and one more request to the store.
   A round can upload up to four models. The archive has a new kind of object, which a build from before this fix reports as a damaged model.

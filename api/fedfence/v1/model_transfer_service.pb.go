@@ -23,13 +23,16 @@ const (
 
 // UploadCandidateRequest has either study_id and round, or the study_name of an initial model.
 type UploadCandidateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	StudyName     string                 `protobuf:"bytes,3,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
-	ModelHash     []byte                 `protobuf:"bytes,4,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StudyId   uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	StudyName string                 `protobuf:"bytes,3,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
+	ModelHash []byte                 `protobuf:"bytes,4,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
+	// An estimate of the model's size, and the mean rate at which the round's contributors have revoked.
+	SizeBytes            int64   `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	RevocationsPerSecond float64 `protobuf:"fixed64,6,opt,name=revocations_per_second,json=revocationsPerSecond,proto3" json:"revocations_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UploadCandidateRequest) Reset() {
@@ -88,6 +91,20 @@ func (x *UploadCandidateRequest) GetModelHash() []byte {
 		return x.ModelHash
 	}
 	return nil
+}
+
+func (x *UploadCandidateRequest) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *UploadCandidateRequest) GetRevocationsPerSecond() float64 {
+	if x != nil {
+		return x.RevocationsPerSecond
+	}
+	return 0
 }
 
 type UploadCandidateResponse struct {
@@ -726,14 +743,17 @@ var File_fedfence_v1_model_transfer_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\n" +
-	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"\x87\x01\n" +
+	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"\xdc\x01\n" +
 	"\x16UploadCandidateRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\x03 \x01(\tR\tstudyName\x12\x1d\n" +
 	"\n" +
-	"model_hash\x18\x04 \x01(\fR\tmodelHash\"8\n" +
+	"model_hash\x18\x04 \x01(\fR\tmodelHash\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x124\n" +
+	"\x16revocations_per_second\x18\x06 \x01(\x01R\x14revocationsPerSecond\"8\n" +
 	"\x17UploadCandidateResponse\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\"6\n" +

@@ -41,7 +41,12 @@ func (s *server) isPublicationPending(ctx context.Context, publish *fedfencev1.P
 	if uncovered, rejection := s.ledger.FindUncovered(study.GetId(), publish.GetEpoch(), publish.GetRound(), manifest, 0); rejection != nil || !uncovered.IsEmpty() {
 		return false
 	}
-	return s.pollCandidateUpload(ctx, &fedfencev1.UploadCandidateRequest{StudyId: study.GetId(), Round: publish.GetRound(), ModelHash: publish.GetModelHash()})
+	counts := publish.GetCounts()
+	revocationCount := int64(counts.GetExcluded()) - int64(counts.GetExpired()) - int64(counts.GetOutliers())
+	return s.pollCandidateUpload(ctx, &fedfencev1.UploadCandidateRequest{
+		StudyId: study.GetId(), Round: publish.GetRound(), ModelHash: publish.GetModelHash(), SizeBytes: int64(modelstore.GetModelSize(study)),
+		RevocationsPerSecond: 1000 * float64(revocationCount) / float64(max(study.GetConfig().GetDurationMs(), 1)),
+	})
 }
 
 func (s *server) awaitInitialModelUpload(ctx context.Context, create *fedfencev1.CreateStudy, sizeBytes int) {

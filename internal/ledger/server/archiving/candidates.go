@@ -12,6 +12,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	// at most maxCandidateCount uploads, and for maxCandidateWait in all, which is half of the shortest publication window.
 	maxCandidateCount = 3
 	maxCandidateWait  = 15 * time.Second
+	// maxHeldUploadDuration leaves the rest of a hold to the attempt's other steps.
+	maxHeldUploadDuration = node.LocalHoldTimeout * 3 / 4
 	// candidateLifetime after a round's first request, its candidate is deleted unless a record has taken it.
 	candidateLifetime = 2 * time.Minute
 	// candidateRetryDuration is how long a failed read or write is repeated. The leader may be the last to stage a model.
@@ -39,8 +42,10 @@ type candidateUploads struct {
 	readCandidate  candidateReader
 	logger         *slog.Logger
 
-	mutex  sync.Mutex
-	rounds map[roundKey]*roundUploads
+	mutex sync.Mutex
+	// secondsPerByte is that of the latest upload of a large model, or 0.
+	secondsPerByte float64
+	rounds         map[roundKey]*roundUploads
 }
 
 // roundKey has only studyName for an initial model.
@@ -108,13 +113,15 @@ func newCandidateUploads(ctx context.Context, writer *logarchive.Writer, readCan
 	return &candidateUploads{sessionContext: ctx, writer: writer, readCandidate: readCandidate, logger: logger, rounds: make(map[roundKey]*roundUploads)}
 }
 
-// startUpload ends the upload of the round's previous candidate. It returns nil once the round has reached a limit.
+// startUpload ends the upload of the round's previous candidate. It returns nil once the round has reached a limit, or if a rejection is probable.
 func (c *candidateUploads) startUpload(request *fedfencev1.UploadCandidateRequest) *candidateUpload {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := roundKey{request.GetStudyId(), request.GetRound(), request.GetStudyName()}
 	round := c.rounds[key]
-	if round == nil {
+	if round == nil && c.expectsRejection(request) {
+		return nil
+	} else if round == nil {
 		round = &roundUploads{startTime: time.Now()}
 		c.rounds[key] = round
 		go func() {
@@ -133,7 +140,7 @@ func (c *candidateUploads) startUpload(request *fedfencev1.UploadCandidateReques
 			round.latest.cancel()
 		}
 	}
-	if isOverdue || round.uploadCount == maxCandidateCount {
+	if isOverdue || round.uploadCount == maxCandidateCount || c.expectsRejection(request) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(c.sessionContext)
@@ -142,6 +149,24 @@ func (c *candidateUploads) startUpload(request *fedfencev1.UploadCandidateReques
 	round.uploadCount++
 	go c.runUpload(ctx, upload, request)
 	return upload
+}
+
+// expectsRejection reports whether the upload would outlast a hold, and a contributor probably revoke meanwhile. It needs the mutex.
+func (c *candidateUploads) expectsRejection(request *fedfencev1.UploadCandidateRequest) bool {
+	uploadSeconds := c.secondsPerByte * float64(request.GetSizeBytes())
+	return uploadSeconds > maxHeldUploadDuration.Seconds() && uploadSeconds*request.GetRevocationsPerSecond() >= 1
+}
+
+// measureUpload calls write, which uploads model, and records the speed of a success.
+func (c *candidateUploads) measureUpload(model []byte, write func() error) error {
+	startTime := time.Now()
+	err := write()
+	if err == nil && len(model) >= minCandidateBytes {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.secondsPerByte = time.Since(startTime).Seconds() / float64(len(model))
+	}
+	return err
 }
 
 // runUpload keeps the candidate until ctx ends, and then deletes it unless it was taken.
@@ -181,7 +206,9 @@ func (c *candidateUploads) writeCandidate(ctx context.Context, request *fedfence
 		return nil, err
 	}
 	candidate := logarchive.NewCandidate(model)
-	return candidate, retryUntilTimeout(ctx, candidateRetryDuration, func() error { return c.writer.WriteCandidate(ctx, candidate, model) })
+	return candidate, retryUntilTimeout(ctx, candidateRetryDuration, func() error {
+		return c.measureUpload(model, func() error { return c.writer.WriteCandidate(ctx, candidate, model) })
+	})
 }
 
 // takeCandidate ends the upload for a committed model's round. It returns the candidate, which is then never deleted, if that is the model and is stored.

@@ -164,7 +164,9 @@ func (s *session) writeModel(ctx context.Context, reference modelReference) erro
 	} else if err != nil {
 		return fmt.Errorf("read the model of study %d, version %d: %w", reference.studyID, reference.version, err)
 	}
-	return s.retryWrite(ctx, len(model), func(ctx context.Context) error { return s.writer.WriteModel(ctx, model) })
+	return s.retryWrite(ctx, len(model), func(ctx context.Context) error {
+		return s.candidates.measureUpload(model, func() error { return s.writer.WriteModel(ctx, model) })
+	})
 }
 
 // readModel repeats a failed read for minAttemptTimeout, so that the session continues. A leader outside the
