@@ -43,6 +43,7 @@ func (a *Aggregator) newAppointment(v *visit, code protocol.RefusalCode) protoco
 	checkIn := rotation.CheckIn{
 		Patient: v.patient, AlignmentPhase: draw.Phase, TimeMs: v.timeMs, WorkMs: v.request.WorkMs, GrantCount: v.grantCount,
 		IsRarelyAwake: v.isRarelyAwake, HasSecretCounts: v.hasSecretCounts,
+		IsLinkLimited: v.latest.CohortSize < v.study.GetConfig().GetCohortSize() && a.meter.IsLinkLimited(),
 	}
 	if code == "" {
 		v.state.SelectedRound = uint32(number)
@@ -54,6 +55,7 @@ func (a *Aggregator) newAppointment(v *visit, code protocol.RefusalCode) protoco
 	target, isOpen := v.getTargetRound()
 	if isOpen {
 		checkIn.IsExcluded, checkIn.SelectedCount = isSelected || code == protocol.CodeNotCovered, v.estimateSelectedCount(v.round)
+		checkIn.SurplusCount = uint32(min(float64(v.schedule.arrivals.countMandates(number, surplusArrival))/v.deviceFraction, math.MaxUint32))
 	}
 	times := rotation.ChooseAppointment(target, checkIn)
 	appointment := schedule.EncodeAppointment(target, times, v.timeMs)

@@ -37,6 +37,15 @@ func (a *arrivals) addMandate(round uint64, kind arrivalKind, mandate uint32) {
 	}
 }
 
+func (a *arrivals) countMandates(round uint64, kind arrivalKind) uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if round != a.round {
+		return 0
+	}
+	return a.mandates[kind].GetCardinality()
+}
+
 func (a *arrivals) fillResponse(round uint64, response *fedfencev1.CollectResponse) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -136,7 +136,7 @@ func (a *Aggregator) admitDevice(ctx context.Context, v *visit) ([]byte, protoco
 	case r.hasSelected(mandate):
 	case !v.request.IsDue && !v.isRarelyAwake && !v.latest.NeedsUninvited(v.estimateSelectedCount(r), v.timeMs):
 		return nil, protocol.CodeNotDue
-	case selectedCount >= v.guaranteedCount && (v.isAtCapacity(r) || !a.meter.HasLinkCapacity(v.timeMs)):
+	case selectedCount >= v.guaranteedCount && (v.isAtCapacity(r) && !a.meter.HasSpareLinkCapacity(v.timeMs) || !a.meter.HasLinkCapacity(v.timeMs)):
 		return nil, protocol.CodeCohortFull
 	}
 	task, err := a.loadTask(ctx, r, v.encodings)

@@ -92,3 +92,18 @@ func TestGrowingQueueWithoutLossesStopsDownloadsUntilOneFastRoundTrip(t *testing
 		require.Equal(t, roundTripMs < 130, m.HasLinkCapacity(int64(1000*index)), "sample %d", index)
 	}
 }
+
+func TestOnlyALimitedLinkWithoutDebtHasSpareCapacity(t *testing.T) {
+	var m Meter
+	require.False(t, m.HasSpareLinkCapacity(1000), "no limit would bound the selections")
+	for range engageCount {
+		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: 50, LossCount: 20})
+	}
+	require.True(t, m.HasSpareLinkCapacity(2000))
+	m.RecordSelection(int(m.link.downloads.tokens)+1, 0)
+	require.False(t, m.HasSpareLinkCapacity(2000))
+	require.True(t, m.HasLinkCapacity(2000), "a planned selection may incur a debt")
+	require.True(t, m.HasSpareLinkCapacity(3000))
+	m.cpu.Saturated = minSaturatedTime
+	require.False(t, m.HasSpareLinkCapacity(3000))
+}

@@ -30,6 +30,8 @@ const (
 	// An interval above maxSaturatedInterval is a pause of the process.
 	maxSaturatedInterval = 500 * time.Millisecond
 	maxSaturatedTime     = time.Hour
+	// minPeerCallCount exceeds the calls that an aggregator without uploads makes in one interval.
+	minPeerCallCount = 3
 )
 
 // Sample is one interval of an aggregator's device traffic.
@@ -72,6 +74,9 @@ func (l *Limit) recordSlack(interval time.Duration) {
 type trafficCounts struct {
 	checkInCount, selectedCount, declinedCount  int
 	downloadBytes, transferBytes, declinedBytes int
+	// minPeerDelay is the lowest of peerCallCount arguments of RecordPeerDelay.
+	peerCallCount int
+	minPeerDelay  time.Duration
 }
 
 // Meter measures the capacity of one aggregator's CPU and link. It is safe for concurrent use.
@@ -131,6 +136,25 @@ func (m *Meter) HasLinkCapacity(nowMs int64) bool {
 	return m.link.hasTokens(nowMs, maxDebtTime) && m.yield.hasTokens(nowMs, maxDebtTime)
 }
 
+// IsLinkLimited reports whether the link has a limit, and the CPU has none.
+func (m *Meter) IsLinkLimited() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.isLinkLimitedLocked()
+}
+
+func (m *Meter) isLinkLimitedLocked() bool {
+	return m.link.rate > 0 && m.cpu.Saturated < minSaturatedTime
+}
+
+// HasSpareLinkCapacity reports whether a connected device may be selected beyond the planned capacity, which is only an estimate.
+// That requires IsLinkLimited. It allows no debt, so that the planned selections of other studies go first.
+func (m *Meter) HasSpareLinkCapacity(nowMs int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.isLinkLimitedLocked() && m.link.hasTokens(nowMs, 0)
+}
+
 // RecordSelection counts a selection with its download, and the upload that will follow.
 func (m *Meter) RecordSelection(downloadBytes, updateBytes int) {
 	m.mu.Lock()
@@ -140,6 +164,15 @@ func (m *Meter) RecordSelection(downloadBytes, updateBytes int) {
 	m.transferBytes += downloadBytes + updateBytes
 	m.yield.tokens -= getCPUCost(1, downloadBytes+updateBytes)
 	m.link.downloads.tokens -= float64(downloadBytes)
+}
+
+// RecordPeerDelay takes how much longer than its base round trip a small call to another aggregator took.
+func (m *Meter) RecordPeerDelay(delay time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.peerCallCount++; m.peerCallCount == 1 || delay < m.minPeerDelay {
+		m.minPeerDelay = delay
+	}
 }
 
 // AddSample ends an interval.
@@ -161,6 +194,10 @@ func (m *Meter) AddSample(sample Sample) {
 	}
 	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= busyInputDelay {
 		sample.LossCount = 0 // A full listen queue drops packets too.
+	}
+	if m.peerCallCount >= minPeerCallCount {
+		// Smoothed heartbeats show a queue only after seconds. A pause of a peer delays some of its calls, and a queue all.
+		sample.HeartbeatDelay = max(sample.HeartbeatDelay, m.minPeerDelay)
 	}
 	m.link.addSample(sample, m.trafficCounts)
 	m.yield.addSample(sample.Ledger, m.link.delayedCount > 0, getCPUCost(m.selectedCount, m.transferBytes), sample.Interval)

@@ -53,6 +53,10 @@ func (e *exchange) recordSurplus(patient uint32) {
 	}
 }
 
+func (e *exchange) hasLinkCapacity() bool {
+	return e.linkCapacity == 0 || e.link.refillTokens(1000*float64(e.linkCapacity)/float64(e.round.GetWindowMs()), e.nowMs, maxDebtTime)
+}
+
 func (e *exchange) declinesHandshake(patient uint32, aggregator int) bool {
 	d := &e.devices[patient]
 	isTokenValid := d.appointment.FallbackMs > 0 && e.nowMs-d.appointmentMs < standbyValidityMs && int64(d.appointment.RoundMs) == e.round.GetPeriodMs()
@@ -70,7 +74,10 @@ func (e *exchange) answerCheckIn(patient uint32, aggregator int) {
 	case !e.coversRound(patient) || d.selectedRound == e.roundNumber || e.nowMs >= e.round.GetSelectionEndMs(0, d.pattern == nil):
 	case e.estimateSelectedCount(aggregator) >= int(e.round.CohortSize):
 		e.recordSurplus(patient)
+	case rotation.AdmitsPatient(e.round, e.patients[patient], e.nowMs) && !e.hasLinkCapacity():
+		e.recordSurplus(patient)
 	case rotation.AdmitsPatient(e.round, e.patients[patient], e.nowMs) && e.selectPatient(patient, aggregator):
+		e.link.tokens--
 		e.outcome.SelectedCount++
 		if d.pattern != nil {
 			e.outcome.WindowedCount++
@@ -94,6 +101,7 @@ func (e *exchange) chooseAppointment(patient uint32, aggregator int) {
 	checkIn := rotation.CheckIn{
 		Patient: e.patients[patient], AlignmentPhase: e.key.ComputeDraw(getDeviceID(patient)).Phase, TimeMs: e.nowMs,
 		IsRarelyAwake: state.RecordStay(stayMs, e.roundDurationMs), GrantCount: uint32(e.patientCount), HasSecretCounts: e.hasSecretCounts,
+		IsLinkLimited: e.linkCapacity > 0 && int(round.CohortSize) < e.cohortSize,
 	}
 	isSelected := d.selectedRound > 0 && d.selectedRound == e.roundNumber
 	if isSelected {
@@ -103,6 +111,7 @@ func (e *exchange) chooseAppointment(patient uint32, aggregator int) {
 		round = round.PredictNextRound(max(testStartMs, e.getCloseMs()), e.roundDurationMs, e.nowMs)
 	} else {
 		checkIn.IsExcluded, checkIn.SelectedCount = isSelected || !e.coversRound(patient), uint32(e.estimateSelectedCount(aggregator))
+		checkIn.SurplusCount = uint32(len(e.surplus))
 	}
 	times := rotation.ChooseAppointment(round, checkIn)
 	appointment := EncodeAppointment(round, times, e.nowMs)

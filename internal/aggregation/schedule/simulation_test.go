@@ -50,6 +50,8 @@ type scenario struct {
 	// With hasQuotaBlocks, aggregators select from blocks of quota instead of one shared counter.
 	hasQuotaBlocks  bool
 	hasSecretCounts bool
+	// linkCapacity, unless 0, is the number of selections that the meters allow, at an even rate during a round's window.
+	linkCapacity int
 	// onOpen runs before each round opens.
 	onOpen func(e *exchange, round int)
 }
@@ -97,6 +99,7 @@ type exchange struct {
 	outcome rotation.Outcome
 	surplus map[uint32]bool
 	isDown  bool
+	link    tokenBucket
 	// rounds[0] is the time before the first round.
 	rounds []roundResult
 	// The first offlineCount devices are offline in every round.

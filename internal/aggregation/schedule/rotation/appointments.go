@@ -16,10 +16,14 @@ type CheckIn struct {
 	IsExcluded bool
 	// IsRarelyAwake is set if the device's execution windows are shorter than two rounds.
 	IsRarelyAwake bool
+	// IsLinkLimited is set if the round's cohort is reduced, and the aggregator limits its link.
+	IsLinkLimited bool
 	// WorkMs is the duration of the device's last turn, or 0 if that is unknown.
 	WorkMs uint32
 	// SelectedCount is the aggregator's estimate of the round's selections. It is below CohortSize unless the round is full.
 	SelectedCount uint32
+	// SurplusCount is the aggregator's estimate of the round's Outcome.SurplusCount so far. It is positive below CohortSize if the meter limits selections.
+	SurplusCount uint32
 	// GrantCount is the number of the study's mandates, including those that have ended. Unlike CoveredCount, it is never secret.
 	GrantCount uint32
 	// HasSecretCounts is that of Limits.
@@ -100,16 +104,17 @@ func (f *forecast) isStandby(roundIndex int64) bool {
 	return f.round.IsContended() && !f.checkIn.IsRarelyAwake && f.computeWindowFraction(roundIndex) > turnFraction/overbooking
 }
 
-// isFillingLate reports whether the selections are below a line from none at the window's middle to the cohort at its end.
+// isFillingLate reports whether the arrivals are below a line from none at the window's middle to the cohort at its end.
+// Refused arrivals count too: a round that lacks capacity would otherwise invite each of them again, to every round.
 func isFillingLate(round Round, checkIn CheckIn) bool {
 	const coarseStepCount = 10
-	selectedCount := checkIn.SelectedCount
-	if checkIn.HasSecretCounts && selectedCount < round.CohortSize {
-		// A polling device observes the time at which the result changes, and can compute selectedCount from it.
-		selectedCount -= selectedCount % max(round.CohortSize/coarseStepCount, 1)
+	arrivalCount := uint32(min(uint64(checkIn.SelectedCount)+uint64(checkIn.SurplusCount), uint64(round.CohortSize)))
+	if checkIn.HasSecretCounts && arrivalCount < round.CohortSize {
+		// A polling device observes the time at which the result changes, and can compute arrivalCount from it.
+		arrivalCount -= arrivalCount % max(round.CohortSize/coarseStepCount, 1)
 	}
 	progress := float64(checkIn.TimeMs-round.OpenMs) / float64(round.GetWindowMs())
-	return float64(selectedCount) < min(2*progress-1, 1)*float64(round.CohortSize)
+	return float64(arrivalCount) < min(2*progress-1, 1)*float64(round.CohortSize)
 }
 
 // getInvitedFraction returns the fraction of the patients whom a round invites. It does not increase with roundIndex.
@@ -172,9 +177,22 @@ func (f *forecast) computeWindowFraction(roundIndex int64) float64 {
 		return openingFraction * f.checkIn.getScoreFraction().toFloat()
 	case !f.round.IsContended():
 		return f.checkIn.getScoreFraction().toFloat()
+	case f.checkIn.IsLinkLimited:
+		return computeEvenWindowFraction(lead)
 	case lead > standbyLead:
 		return 1
 	default:
 		return 1 / (1 + math.Exp((medianLead+rate/2-lead)/leadScale))
 	}
+}
+
+// computeEvenWindowFraction spreads appointments evenly for any distribution of leads. A link's limit refuses bursts, which
+// widens that distribution. An order by lead would then fill only the window's two ends, and starve the patients who are behind.
+func computeEvenWindowFraction(lead float64) float64 {
+	// Patients above the initial limit of AdmitsPatient come from rampFraction on, after the limit has reached them.
+	const initialLimit, rampFraction = 0.5, 0.85
+	if lead >= initialLimit {
+		return min(rampFraction+(1-rampFraction)*(lead-initialLimit)/(maxLead.toFloat()-initialLimit), 1)
+	}
+	return rampFraction * (1 + math.Mod(lead-initialLimit, 1))
 }

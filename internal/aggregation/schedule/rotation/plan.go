@@ -124,7 +124,9 @@ func ComputePlan(previous Plan, outcome Outcome, patients *Histogram, limits Lim
 	exceedsLoss := func(fraction float64) bool {
 		return float64(plan.CoveredCount) < (1-fraction)*float64(previous.CoveredCount)
 	}
-	hasCohortGrown := !plan.IsFirst && float64(previous.CohortSize) < (1-spareFraction)*float64(plan.CohortSize)
+	// A measured capacity varies from round to round. Its increase needs no recall if the last round's arrivals would fill the new cohort.
+	hasEnoughArrivals := float64(outcome.SelectedCount+outcome.SurplusCount-outcome.VacancyTurnCount) >= plan.getMinOverbooking()*float64(plan.CohortSize)
+	hasCohortGrown := !plan.IsFirst && float64(previous.CohortSize) < (1-spareFraction)*float64(plan.CohortSize) && !hasEnoughArrivals
 	plan.IsShrinking = hasCohortGrown || exceedsLoss(shrinkingFraction)
 	plan.NeedsFullRecall = hasCohortGrown || exceedsLoss(fullRecallFraction) || plan.IsShrinking && plan.HasShortage
 	plan.InvitationRate = Turns(max(overbooking, plan.getMinOverbooking(), plan.getRecallOverbooking(limits)) * float64(plan.Rate))

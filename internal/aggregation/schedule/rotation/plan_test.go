@@ -69,6 +69,14 @@ func BenchmarkComputePlanOfALargeStudy(b *testing.B) {
 	}
 }
 
+func TestGrowingCohortNeedsARecallOnlyIfTheArrivalsWouldNotFillIt(t *testing.T) {
+	previous := ComputeEvenPlan(10_000, Limits{CohortSize: 1000, FullCohortSize: 3000})
+	for surplusCount, needsFullRecall := range map[int]bool{200: true, 700: true, 800: false} {
+		plan := ComputePlan(previous, Outcome{SelectedCount: 1000, SurplusCount: surplusCount}, newTestHistogram(10_000), Limits{CohortSize: 1500, FullCohortSize: 3000})
+		require.Equal(t, needsFullRecall, plan.NeedsFullRecall, "surplusCount %d", surplusCount)
+	}
+}
+
 func TestOnlyALargeLossOrAShortageNeedsAFullRecall(t *testing.T) {
 	limits := Limits{CohortSize: 3000}
 	previous := ComputeEvenPlan(10_000, limits)
