@@ -16,7 +16,7 @@ A hedge usually has a retry budget in the client. A phone sends one write, so it
 | A pool's answer is later than 20 ms and twice its mean | The request again. The portal's server does this for its browsers. | The pool hedges one write in ten. |
 
 Three round trips are added to the first two delays. A hedge does not advance the third attempt, so a backlog reaches the voters no sooner.
-A replica whose apply lags by 50 ms leaves new handshakes pending for 250 ms, which makes its clients hedge. A refusal was rejected on paper: if all replicas lag, each write would pay for two handshakes.
+A replica whose apply lags by 50 ms leaves new handshakes pending for 250 ms, which makes its clients hedge. That now applies [only to reads](../bugs/lagging-gateway-defers-revocations.md). A refusal was rejected on paper: if all replicas lag, each write would pay for two handshakes.
 
 ## Each step
 

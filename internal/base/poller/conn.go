@@ -61,8 +61,8 @@ type Interactive struct {
 	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions may share. While it is high,
 	// and no handshake is faster, connections without priority stay pending and start at a reduced rate. It must not block.
 	GetQueueDelay func() time.Duration
-	// IsLagging, if not nil, reports whether the server would answer a new request late. Connections without
-	// priority then stay pending for 250 ms, in which their clients can try another server. It must not block.
+	// IsLagging, if not nil, reports whether the server would answer a new read late. Connections of the class
+	// admission.Read then stay pending for 250 ms, in which their clients can try another server. It must not block.
 	IsLagging func() bool
 	// HasBacklog, if not nil, reports whether accepted requests queue for work that further handshakes would
 	// slow down. Connections without priority then start at only 200 a second. It must not block.

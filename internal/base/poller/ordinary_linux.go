@@ -55,13 +55,14 @@ func (q *ordinaryQueue) findExcessClass(maxAcceptTime time.Time) (excess *pendin
 	return excess
 }
 
-// admitNewest passes connections accepted by maxAcceptTime to admit, until that has started limit sessions. The classes share
-// those by their weights. Within one, the newest client is the least likely to have tried another server too.
-func (q *ordinaryQueue) admitNewest(limit int, maxAcceptTime time.Time, admit func(descriptor int) int) (count int) {
+// admitNewest passes connections to admit, until that has started limit sessions. It skips reads accepted after maxReadAcceptTime.
+// The classes share the sessions by their weights. Within one, the newest client is the least likely to have tried another server too.
+func (q *ordinaryQueue) admitNewest(limit int, maxReadAcceptTime time.Time, admit func(descriptor int) int) (count int) {
 	var indexes, endIndexes [admission.ClassCount]int
 	for class := range q.classes {
-		endIndexes[class], _ = slices.BinarySearchFunc(q.classes[class].connections, maxAcceptTime.Add(1), func(c pendingConnection, t time.Time) int { return c.acceptTime.Compare(t) })
+		endIndexes[class] = len(q.classes[class].connections)
 	}
+	endIndexes[admission.Read], _ = slices.BinarySearchFunc(q.classes[admission.Read].connections, maxReadAcceptTime.Add(1), func(c pendingConnection, t time.Time) int { return c.acceptTime.Compare(t) })
 	for indexes = endIndexes; count < limit && slices.Max(indexes[:]) > 0; {
 		class := q.rotation.ChooseClass(func(class admission.Class) bool { return indexes[class] > 0 })
 		for isAdmitted := false; !isAdmitted && indexes[class] > 0; {

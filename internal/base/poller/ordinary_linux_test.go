@@ -27,6 +27,17 @@ func TestRevocationsPassNewerReadsWhichKeepAShare(t *testing.T) {
 	require.Equal(t, 300-44, q.countConnections())
 }
 
+func TestLagDefersNoWrite(t *testing.T) {
+	var q ordinaryQueue
+	now := time.Now()
+	for _, class := range []admission.Class{admission.Revocation, admission.ConsentWrite, admission.Read} {
+		q.addConnection(class, pendingConnection{descriptor: int(class), acceptTime: now})
+	}
+	var admitted []admission.Class
+	q.admitNewest(3, now.Add(-maxLagDelay), func(class int) int { admitted = append(admitted, admission.Class(class)); return 1 })
+	require.Equal(t, []admission.Class{admission.Revocation, admission.ConsentWrite}, admitted)
+}
+
 func TestFullQueueRefusesAReadBeforeAnOlderRevocationAndNamesADelay(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)

@@ -20,7 +20,7 @@ const (
 	// maxAcceptsPerSession replaces it unless ordinary connections fill the pending queue. It keeps
 	// the listen queue short, where a flood of false claims would delay every other client.
 	maxAcceptsPerSession = 32
-	// maxLagDelay is the time for which a lagging server leaves a connection pending.
+	// maxLagDelay is the time for which a lagging server leaves a read pending. A write does not wait for the local apply.
 	maxLagDelay = 250 * time.Millisecond
 	// backlogAdmissionInterval gives new connections a minimum share beside a backlog.
 	backlogAdmissionInterval = 5 * time.Millisecond
@@ -199,11 +199,11 @@ func peekBytes(descriptor int, buffer []byte) []byte {
 
 // admitOrdinary starts at most limit sessions.
 func (l *loop) admitOrdinary(limit int) int {
-	maxAcceptTime := time.Now()
+	maxReadAcceptTime := time.Now()
 	if l.pending.isLagging {
-		maxAcceptTime = maxAcceptTime.Add(-maxLagDelay)
+		maxReadAcceptTime = maxReadAcceptTime.Add(-maxLagDelay)
 	}
-	return l.pending.ordinary.admitNewest(min(limit, l.getFreeSlotCount()), maxAcceptTime, func(descriptor int) int { return l.admitIfOpen(descriptor, false) })
+	return l.pending.ordinary.admitNewest(min(limit, l.getFreeSlotCount()), maxReadAcceptTime, func(descriptor int) int { return l.admitIfOpen(descriptor, false) })
 }
 
 // admitClaimants starts at most limit sessions. Verified sources get half of them if others wait too, and the last quarter of the reserve.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
@@ -114,13 +115,16 @@ func TestCongestedLinkKeepsConnectionsPendingAndFreesAbandonedOnes(t *testing.T)
 	}, time.Minute, time.Millisecond)
 }
 
-func TestLaggingServerDefersOrdinaryConnections(t *testing.T) {
+func TestLaggingServerDefersReads(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() {
 		_ = ServeListener(t.Context(), listener, Config{
 			MaxConnectionCount: 10, StallTimeout: time.Hour,
-			Interactive: &Interactive{MaxPendingCount: 10, ClaimsPriority: func([]byte) bool { return false }, IsLagging: func() bool { return true }},
+			Interactive: &Interactive{
+				MaxPendingCount: 10, ClaimsPriority: func([]byte) bool { return false }, IsLagging: func() bool { return true },
+				GetClass: func([]byte) admission.Class { return admission.Read },
+			},
 			NewSession: func(conn *Conn) Session {
 				return func() error {
 					_, err := conn.Write([]byte{1})

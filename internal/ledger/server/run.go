@@ -33,7 +33,7 @@ const (
 	drainPollInterval         = 5 * time.Millisecond
 	// flushTimeout lets finished handlers' responses reach the sockets.
 	flushTimeout = 250 * time.Millisecond
-	// Above maxApplyLag, new patients' handshakes wait, so that their clients try another replica.
+	// Above maxApplyLag, the handshakes of patients' reads wait, so that their clients try another replica.
 	maxApplyLag = 50 * time.Millisecond
 	// maxConnectionCount bounds the memory of connections at about 500 MB.
 	maxConnectionCount = 10_000
