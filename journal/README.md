@@ -66,6 +66,7 @@ The authors, testers and reviewers are models.
 - [retention](decisions/retention.md): Updates are retained in memory up to a budget, and then on disk.
 - [mirrors](decisions/mirrors.md): A second aggregator retains each update before it is acknowledged.
 - [publication](decisions/publication.md): Where the time between a round's close and its version goes.
+- [publication-tail](decisions/publication-tail.md): What the slowest publications wait for, with 60 aggregators and between sites.
 - [large-models](decisions/large-models.md): Memory, bandwidth and publication with a million parameters.
 - [large-retries](decisions/large-retries.md): A retry of a large model sends only the changes of the sums.
 - [quota-waits](decisions/quota-waits.md): A check-in waits for the quota of all its studies at once.
