@@ -11,6 +11,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	retryDelay = 25 * time.Millisecond
 	// overlapDelay is the longest time between two heartbeats on a slow link.
 	overlapDelay = 400 * time.Millisecond
-	// streamSilenceTimeout ends a consent stream. Replicas send a message every second.
+	// streamSilenceTimeout without a byte ends a consent stream. Replicas send a message every second.
 	streamSilenceTimeout = 5 * time.Second
 )
 
@@ -120,14 +121,17 @@ func (s *server) runStream(ctx context.Context) {
 }
 
 func (s *server) followStream(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := node.WithProgressTimeout(ctx, streamSilenceTimeout)
 	defer cancel()
 	replica, current := s.ledger.startStream()
-	stopWatching := context.AfterFunc(current, cancel)
+	// A long transfer delays heartbeats, and must not start over at another replica for that.
+	// The stream therefore follows the current replica only while the view has a position at which to resume.
+	position, stopWatching := s.view.StartStream(), func() bool { return false }
+	if position > 0 {
+		stopWatching = context.AfterFunc(current, cancel)
+	}
 	defer func() { stopWatching() }()
-	silence := time.AfterFunc(streamSilenceTimeout, cancel)
-	defer silence.Stop()
-	stream, err := replica.rounds.Follow(ctx, &fedfencev1.FollowRequest{AfterPosition: s.view.StartStream(), AcceptsMandateBlocks: true})
+	stream, err := replica.rounds.Follow(ctx, &fedfencev1.FollowRequest{AfterPosition: position, AcceptsMandateBlocks: true})
 	if err != nil {
 		return err
 	}
@@ -137,12 +141,7 @@ func (s *server) followStream(ctx context.Context) error {
 		_ = stream.Close()
 	}()
 	for stream.Receive() {
-		// A large snapshot delays heartbeats, and must not start over at another replica for that.
-		if silence.Reset(streamSilenceTimeout); stream.Msg().GetSnapshotStart() {
-			stopWatching()
-		}
-		if stream.Msg().Position != nil {
-			stopWatching()
+		if stopWatching(); stream.Msg().Position != nil {
 			stopWatching = context.AfterFunc(current, cancel)
 		}
 		if err := s.aggregator.ApplyChanges(stream.Msg()); err != nil {
