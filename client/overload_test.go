@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -32,12 +33,58 @@ func TestWriteReturnsAtTheTimeOfAnOverloadNotice(t *testing.T) {
 	require.Equal(t, []time.Duration{0, hedgeTime, hedgeTime + period, hedgeTime + 2*period, hedgeTime + 3*period, hedgeTime + 4*period}, dialTimes)
 }
 
-func TestOverloadNoticeDelaysAWriteByAtMostItsAgePlusFiveSeconds(t *testing.T) {
+func TestOverloadNoticesDelayAWriteByAtMostItsAgePlusAMinute(t *testing.T) {
 	dialTimes := listDialTimes(t, 10*time.Minute, func(context.Context) (net.Conn, error) { return dialOverloadedServer(24 * time.Hour) })
-	require.InDelta(t, 9, len(dialTimes), 1)
+	require.InDelta(t, 5, len(dialTimes), 1)
 	for i, previous := range dialTimes[:len(dialTimes)-1] {
-		require.LessOrEqual(t, dialTimes[i+1], 2*(previous+600*time.Millisecond)+5*time.Second)
+		require.LessOrEqual(t, dialTimes[i+1], 2*(previous+600*time.Millisecond)+time.Minute)
 	}
+}
+
+func TestOneOverloadNoticeDelaysAWriteByAtMostItsAgePlusFiveSeconds(t *testing.T) {
+	var dialCount atomic.Int64
+	dialTimes := listDialTimes(t, 20*time.Second, func(context.Context) (net.Conn, error) {
+		if dialCount.Add(1) == 1 {
+			return dialOverloadedServer(24 * time.Hour)
+		}
+		return dialStoppedServer()
+	})
+	require.Greater(t, len(dialTimes), 10)
+	for i, previous := range dialTimes[:len(dialTimes)-1] {
+		require.LessOrEqual(t, dialTimes[i+1]-previous, 5600*time.Millisecond)
+	}
+}
+
+func TestQueueNoticePostponesTheSecondConnection(t *testing.T) {
+	for closeDelay, expected := range map[time.Duration][2]float64{time.Hour: {30, 30.1}, 5 * time.Second: {5, 20}} {
+		dialTimes := listDialTimes(t, 40*time.Second, func(context.Context) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go func() {
+				_, _ = remote.Read(make([]byte, 4096))
+				_, _ = remote.Write(protocol.FormatQueueNotice(30 * time.Second))
+			}()
+			time.AfterFunc(closeDelay, func() { _ = remote.Close() })
+			return local, nil
+		})
+		require.GreaterOrEqual(t, dialTimes[1].Seconds(), expected[0])
+		require.LessOrEqual(t, dialTimes[1].Seconds(), expected[1])
+	}
+}
+
+func TestDialTimeoutsSlowAWriteOnlyAfterALateAnswer(t *testing.T) {
+	countDials := func(firstAnswerDelay time.Duration) int {
+		var dialCount atomic.Int64
+		return len(listDialTimes(t, 10*time.Minute, func(ctx context.Context) (net.Conn, error) {
+			if dialCount.Add(1) == 1 {
+				time.Sleep(firstAnswerDelay)
+				return dialStoppedServer()
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}))
+	}
+	require.Less(t, countDials(time.Second), 30)
+	require.Greater(t, countDials(time.Millisecond), 150)
 }
 
 func TestWriteLeavesASilentReplicaAfterAnOverloadNotice(t *testing.T) {
@@ -50,6 +97,22 @@ func TestWriteLeavesASilentReplicaAfterAnOverloadNotice(t *testing.T) {
 	})
 	require.Equal(t, []time.Duration{3620 * time.Millisecond, 6620 * time.Millisecond}, dialTimes[2:])
 }
+
+func TestHandshakeContinuesAfterAQueueNotice(t *testing.T) {
+	c := startMockExchange(t).newClient(t, client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return prefixedConn{conn, io.MultiReader(bytes.NewReader(protocol.FormatQueueNotice(time.Minute)), conn)}, err
+	}})
+	_, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(t.Context(), mockStudy, client.MaxAttempts(1))
+	require.NoError(t, err)
+}
+
+type prefixedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c prefixedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func TestHandshakeNamesThePurposeOfACall(t *testing.T) {
 	cluster := startMockExchange(t).cluster

@@ -46,6 +46,7 @@ func listDialTimes(t *testing.T, duration time.Duration, dial func(context.Conte
 		defer cancel()
 		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
 		require.Error(t, err)
+		time.Sleep(time.Minute) // A search for a successor outlasts the call.
 	})
 	return dialTimes
 }

@@ -29,6 +29,7 @@ The authors, testers and reviewers are models.
 - [leadership-transfer](decisions/leadership-transfer.md): A leader transfers leadership on SIGTERM.
 - [group-commit](decisions/group-commit.md): Pacing and deferred messages batch consent writes.
 - [ledger-overload](decisions/ledger-overload.md): Windows and priorities keep the ledger committing beyond its capacity.
+- [bounded-retries](decisions/bounded-retries.md): A full queue schedules its clients' retries, and ranks revocations before the handshake.
 - [write-backlog](decisions/write-backlog.md): A backlog of writes waits on open connections, and replicas pace handshakes.
 - [hedged-writes](decisions/hedged-writes.md): A slow consent write is also sent to a second replica.
 - [gateways](decisions/gateways.md): Replicas that never vote take patients' connections.

@@ -6,8 +6,28 @@ import (
 	"time"
 )
 
-// overloadAlert is a TLS record with the fatal alert access_denied.
-const overloadAlert = "\x15\x03\x03\x00\x02\x02\x31"
+const (
+	// overloadAlert is a TLS record with the fatal alert access_denied.
+	overloadAlert = "\x15\x03\x03\x00\x02\x02\x31"
+	// warningAlertPrefix is a TLS record with a warning, up to its description. TLS libraries skip one before the ServerHello.
+	warningAlertPrefix = "\x15\x03\x03\x00\x02\x01"
+	maxQueueSeconds    = 60
+)
+
+// FormatQueueNotice returns what a replica sends on a connection that stays in its queue: a TLS warning
+// whose description is holdDelay in seconds, from 1 to 60. For that time the client opens no further connection.
+func FormatQueueNotice(holdDelay time.Duration) []byte {
+	return append([]byte(warningAlertPrefix), byte(min(max(holdDelay/time.Second, 1), maxQueueSeconds)))
+}
+
+// CutQueueNotice returns the delay of a queue notice at the start of firstBytes, or 0, and the bytes after that notice.
+func CutQueueNotice(firstBytes []byte) (holdDelay time.Duration, rest []byte) {
+	rest, hasAlert := bytes.CutPrefix(firstBytes, []byte(warningAlertPrefix))
+	if !hasAlert || len(rest) == 0 {
+		return 0, firstBytes
+	}
+	return time.Duration(min(rest[0], maxQueueSeconds)) * time.Second, rest[1:]
+}
 
 // FormatOverloadNotice returns what a replica with a full queue sends in place of a ServerHello: a TLS alert, and then
 // retryDelay in milliseconds as a big-endian uint32. It is unauthenticated, so a client bounds that delay.

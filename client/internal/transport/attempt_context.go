@@ -31,6 +31,8 @@ type attemptLimits struct {
 	waitsForMajority bool
 	// purposeALPN is protocol.RevocationALPN, protocol.ReadALPN or empty.
 	purposeALPN string
+	// backoff is that of a call to the ledger, or nil.
+	backoff *overloadBackoff
 	// isMajorityDown, if not nil, extends replyTimeout to handshakeTimeout while it is true.
 	isMajorityDown *atomic.Bool
 	// onSlow, if set, is called once after slowTimeout. It must not block.
@@ -63,6 +65,8 @@ type AttemptContext struct {
 	limits       attemptLimits
 	timer        *time.Timer
 	progressTime time.Time
+	// holdDelay is that of a queue notice, until the next input. It postpones the hedge and onSlow.
+	holdDelay time.Duration
 	// unansweredBytes were written, and their response has not begun.
 	unansweredBytes               int
 	isConnected, isPaused, isSlow bool
@@ -98,7 +102,9 @@ func (a *AttemptContext) recordProgress(update func()) {
 }
 
 // recordRead keeps the allowance for written bytes, because a session ticket can overtake them.
-func (a *AttemptContext) recordRead() { a.recordProgress(func() {}) }
+func (a *AttemptContext) recordRead(holdDelay time.Duration) {
+	a.recordProgress(func() { a.holdDelay = holdDelay })
+}
 
 func (a *AttemptContext) recordResponse() {
 	a.recordProgress(func() { a.unansweredBytes, a.ResponseTime = 0, time.Now() })
@@ -143,7 +149,7 @@ func (a *AttemptContext) enforceLimitsLocked(silence time.Duration) {
 		return
 	}
 	if a.limits.onSlow != nil && !a.isSlow {
-		slowTimeout := a.limits.slowTimeout + time.Duration(a.unansweredBytes)*min(roundTrip/minHandshakeBytes, maxSendTimePerByte)
+		slowTimeout := a.limits.slowTimeout + a.holdDelay + time.Duration(a.unansweredBytes)*min(roundTrip/minHandshakeBytes, maxSendTimePerByte)
 		if a.isSlow = silence >= slowTimeout; a.isSlow {
 			a.limits.onSlow()
 		} else {

@@ -24,7 +24,7 @@ type Attempt struct {
 	Server string
 	// Number counts the attempts of one call, from 1.
 	Number int
-	// StartTime precedes the wait for a pooled connection.
+	// StartTime precedes the wait for a pooled connection, or for a handshake that this attempt has replaced.
 	StartTime time.Time
 	// SendTime follows that wait, and precedes the first byte sent. ReplyTime follows the reply or the failure.
 	SendTime, ReplyTime time.Time

@@ -58,13 +58,18 @@ type progressSocket struct {
 
 func (s *progressSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	if count > 0 {
-		if !s.hasInput {
-			s.attempt.retryDelay = protocol.ParseOverloadNotice(buffer[:count])
-		}
-		s.hasInput = true
-		s.attempt.recordRead()
+	if count == 0 {
+		return 0, err
 	}
+	var holdDelay time.Duration
+	if !s.hasInput {
+		var rest []byte
+		holdDelay, rest = protocol.CutQueueNotice(buffer[:count])
+		if s.hasInput, s.attempt.retryDelay = len(rest) > 0, protocol.ParseOverloadNotice(rest); s.hasInput {
+			holdDelay = 0
+		}
+	}
+	s.attempt.recordRead(holdDelay)
 	return count, err
 }
 
@@ -107,6 +112,9 @@ func (t *Transport) dialSocket(attempt *AttemptContext) (*connection, error) {
 	attempt.setConnected(false)
 	startTime := time.Now()
 	socket, err := t.dialServer(attempt)
+	if backoff := attempt.limits.backoff; backoff != nil && (err == nil || attempt.Err() == nil) {
+		backoff.recordDialAnswer(time.Since(startTime))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +147,7 @@ func (t *Transport) runHandshake(c *connection, attempt *AttemptContext) error {
 	}
 	if attempt.limits.purposeALPN != "" {
 		config.NextProtos = append(slices.Clip(config.NextProtos), attempt.limits.purposeALPN)
+		netconn.LimitRetransmissions(netconn.FindDescriptor(c.progress.Conn), true)
 	}
 	if attempt.limits.isDeclinable {
 		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.HedgeALPN)

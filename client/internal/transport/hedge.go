@@ -86,7 +86,7 @@ func (r *handshakeRace) getRemainingDelay(delay time.Duration) (remaining time.D
 	if first.isConnected {
 		delay *= 2
 	}
-	return delay + roundTripsPerTimeout*first.Link.GetRoundTrip() - time.Since(first.progressTime), first.isConnected
+	return delay + first.holdDelay + roundTripsPerTimeout*first.Link.GetRoundTrip() - time.Since(first.progressTime), first.isConnected
 }
 
 // scheduleHedge returns nil if the call has no hedge.

@@ -4,13 +4,21 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// An overload notice is unauthenticated, and describes one replica. It therefore delays a call by at most its age plus baseNoticeDelay.
-const baseNoticeDelay = 5 * time.Second
+const (
+	// An overload notice is unauthenticated, and describes one replica. The first therefore delays
+	// a call by at most its age plus firstNoticeDelay, and the others by its age plus laterNoticeDelay.
+	firstNoticeDelay = 5 * time.Second
+	laterNoticeDelay = time.Minute
+	// A dial that takes lateDialDelay has usually lost its first connection request.
+	lateDialDelay = 900 * time.Millisecond
+)
 
 var errOverloaded = errors.New("the replica's queue of connections is full")
 
@@ -19,16 +27,44 @@ type overloadBackoff struct {
 	startTime time.Time
 	// No attempt starts before retryTime, and none beside an open one before overlapTime.
 	retryTime, overlapTime time.Time
+	hasNotice              bool
+	// isCongested is set by a notice, a late dial or unacknowledged output, until a dial is answered promptly.
+	isCongested atomic.Bool
 }
 
-// recordNotice takes the delay of an overload notice, or 0 after any other failure.
-func (b *overloadBackoff) recordNotice(delay time.Duration) {
-	now := time.Now()
-	maxDelay := baseNoticeDelay + now.Sub(b.startTime)
-	if delay > maxDelay {
-		delay = maxDelay - rand.N(maxDelay/4)
+// recordDialAnswer takes the time in which a dial was accepted or refused. Any goroutine may call it.
+func (b *overloadBackoff) recordDialAnswer(delay time.Duration) {
+	b.isCongested.Store(delay >= lateDialDelay)
+}
+
+func (b *overloadBackoff) recordFailure(result attemptResult) {
+	age := time.Since(b.startTime)
+	switch {
+	case result.retryDelay > 0:
+		delay, maxDelay := result.retryDelay, age+firstNoticeDelay
+		if b.hasNotice {
+			maxDelay = age + laterNoticeDelay
+		}
+		if b.hasNotice = true; delay > maxDelay {
+			delay = maxDelay - rand.N(maxDelay/4)
+		}
+		b.isCongested.Store(true)
+		b.postponeAttempts(delay)
+	case result.holdDelay > 0:
+		// The other replicas have a backlog, and a crash would otherwise send them this one's whole queue at once.
+		b.isCongested.Store(true)
+		b.postponeAttempts(rand.N(result.holdDelay / 2))
+	case result.wasDialed && errors.Is(result.Err, syscall.ETIMEDOUT):
+		b.isCongested.Store(true)
+		fallthrough
+	case b.isCongested.Load() && !result.wasDialed && errors.Is(result.Err, errAttemptTimeout):
+		// A link that loses most packets delivers no notice. Silence alone may be an outage, after which a write must resume at once.
+		b.postponeAttempts(age/4 + rand.N(age/4+1))
 	}
-	if retryTime := now.Add(delay); delay > 0 && retryTime.After(b.retryTime) {
+}
+
+func (b *overloadBackoff) postponeAttempts(delay time.Duration) {
+	if retryTime := time.Now().Add(delay); retryTime.After(b.retryTime) {
 		// The replica has scheduled one connection. A second would displace another client from its queue.
 		b.retryTime, b.overlapTime = retryTime, retryTime.Add(delay)
 	}

@@ -31,7 +31,7 @@ type attemptResult struct {
 	serverIndex                                            int
 	isRetryable, wasDialed, wasSlow, wasShed, hasDelivered bool
 	needsStatement                                         bool
-	retryDelay                                             time.Duration
+	retryDelay, holdDelay                                  time.Duration
 }
 
 // retryState is the progress of one call.
@@ -155,7 +155,9 @@ func GrowTimeout(timeout time.Duration, expiryCount int) time.Duration {
 // runAttempt changes only atomic fields of r, so attempts may overlap.
 func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, limits attemptLimits) attemptResult {
 	target, now := r.servers[serverIndex], time.Now()
-	limits.purposeALPN = r.getPurposeALPN()
+	if !r.IsDeviceCall {
+		limits.purposeALPN, limits.backoff = r.getPurposeALPN(), &r.backoff
+	}
 	result := attemptResult{
 		Attempt:     Attempt{Operation: r.Operation, Server: target.Name, Number: r.earlierAttemptCount + number, StartTime: now, SendTime: now, Answered: true},
 		serverIndex: serverIndex,
@@ -184,7 +186,8 @@ func (r *retryState) sendAttempt(attempt *AttemptContext, result *attemptResult)
 	attempt.ReleaseResources()
 	result.needsStatement = attempt.isStatementOutdated
 	result.wasSlow, result.hasDelivered = attempt.isSlow, attempt.hasDelivered
-	result.wasDialed, result.wasShed, result.retryDelay = attempt.wasDialed, attempt.wasShed, attempt.retryDelay
+	result.wasDialed, result.wasShed = attempt.wasDialed, attempt.wasShed
+	result.retryDelay, result.holdDelay = attempt.retryDelay, attempt.holdDelay
 }
 
 func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
@@ -200,7 +203,7 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 		return
 	}
 	r.failureCount++
-	r.backoff.recordNotice(result.retryDelay)
+	r.backoff.recordFailure(result)
 	if errors.Is(result.Err, errAttemptTimeout) {
 		r.timeoutCount++
 		r.congestionCount++

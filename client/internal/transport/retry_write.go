@@ -52,6 +52,8 @@ type openAttempts struct {
 	// race is nil unless the write may hedge a handshake.
 	race     *handshakeRace
 	isHedged bool
+	// wasFirstSuperseded is set once the first attempt has lost the race. No observer sees it, so its hedge reports its start.
+	wasFirstSuperseded bool
 	// deferredTime is when an attempt starts that the backoff has delayed.
 	deferredTime <-chan time.Time
 }
@@ -131,7 +133,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context, hasManyGatew
 			retryTime = nil
 			o.startAttempt(ctx, hedgeLimits{})
 		case result := <-o.results:
-			o.closeAttempt(result)
+			o.closeAttempt(&result)
 			if errors.Is(result.Err, errHandshakeSuperseded) {
 				// It has sent no request. An attempt signals only once that it is slow, and this one may have prevented the next attempt then.
 				if hasSlowAttempt && thirdAttemptTime == nil {
@@ -234,7 +236,12 @@ func (o *openAttempts) signalSlowAttempt() {
 	}
 }
 
-func (o *openAttempts) closeAttempt(result attemptResult) {
+func (o *openAttempts) closeAttempt(result *attemptResult) {
+	if number := result.Number - o.earlierAttemptCount; number == 1 {
+		o.wasFirstSuperseded = errors.Is(result.Err, errHandshakeSuperseded)
+	} else if number == 2 && o.wasFirstSuperseded {
+		result.StartTime = o.startTime
+	}
 	o.rotation.returnServer(result.serverIndex)
 	o.wasRefused = o.wasRefused || result.Answered
 	if o.extendedIndex == result.serverIndex {

@@ -3,6 +3,7 @@ import ssl
 import threading
 import time
 from contextlib import closing
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -10,7 +11,7 @@ from fedfence.connection import Connection, Link
 from fedfence.consent import Header, SignedPayload, encode_key_authorization, encode_named_revocation
 from fedfence.overload import READ_ALPN, REVOCATION_ALPN, OverloadBackoff, get_purpose_alpn
 from fedfence.server_list import Server, ServerDirectory
-from fedfence.transport import ServerGroup
+from fedfence.transport import ServerGroup, start_thread
 
 
 def build_link(addresses: list[str]) -> tuple[Link, list[Server]]:
@@ -53,14 +54,48 @@ def test_call_tries_no_server_before_the_time_of_an_overload_notice(method_name:
     assert getattr(ServerGroup(link, 60), method_name)(send_request, time.monotonic() + 60) >= 0.7
 
 
-def test_notice_delays_a_call_by_at_most_its_age_plus_five_seconds(monkeypatch: pytest.MonkeyPatch) -> None:
-    with monkeypatch.context() as patch:
-        patch.setattr("fedfence.overload.time.monotonic", lambda: 0)
-        backoff = OverloadBackoff()
-        patch.setattr("fedfence.overload.time.monotonic", lambda: 15)
-        backoff.record_notice(86_400)
-    assert 30 <= backoff.get_attempt_time(has_open_attempt=False) <= 35
-    assert 45 <= backoff.get_attempt_time(has_open_attempt=True) <= 55
+@pytest.mark.parametrize(
+    ("notice_count", "dial_seconds", "min_seconds", "max_seconds"),
+    [(1, 0, 15, 20), (2, 0, 56, 75), (0, 1, 3.75, 7.5), (0, 0.1, -15, -15)],
+    ids=["first notice", "second notice", "timeout after a late dial", "timeout after a prompt dial"],
+)
+def test_delay_of_a_call_that_is_15_seconds_old(
+    monkeypatch: pytest.MonkeyPatch, notice_count: int, dial_seconds: float, min_seconds: float, max_seconds: float
+) -> None:
+    monkeypatch.setattr("fedfence.overload.time", clock := Mock())
+    clock.monotonic.return_value = 0
+    backoff = OverloadBackoff()
+    clock.monotonic.return_value = 15
+    for _ in range(notice_count):
+        backoff.record_failure(86_400, is_dial_timeout=False)
+    backoff.record_dial_answer(dial_seconds)
+    backoff.record_failure(0, is_dial_timeout=True)
+    assert min_seconds <= backoff.get_attempt_time(has_open_attempt=False) - 15 <= max_seconds
+
+
+def test_queue_notice_postpones_the_next_attempt_and_may_precede_an_overload_notice() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        link, servers = build_link([f"127.0.0.1:{listener.getsockname()[1]}"])
+        connection, is_waiting, recv = Connection(link, servers[0]), threading.Event(), socket.socket.recv
+        connection.timeout_seconds, connection.purpose_alpn = 600, REVOCATION_ALPN
+
+        def report_peek(peeked: socket.socket, size: int, flags: int = 0) -> bytes:
+            is_waiting.set()
+            return recv(peeked, size, flags)
+
+        with patch("socket.socket.recv", report_peek), closing(connection):
+            handshake = start_thread(connection.connect)
+            with listener.accept()[0] as accepted:
+                assert is_waiting.wait(60)
+                accepted.recv(1 << 16)
+                dial_time, deadline = connection.progress_time, time.monotonic() + 60
+                accepted.sendall(bytes([21, 3, 3, 0, 2, 1, 30]))
+                while connection.progress_time == dial_time and time.monotonic() < deadline:
+                    time.sleep(0.01)
+                assert connection.progress_time == dial_time + 30
+                accepted.sendall(bytes([21, 3, 3, 0, 2, 2, 49]) + (1500).to_bytes(4, "big"))
+            assert isinstance(handshake.exception(60), ssl.SSLError)
+    assert connection.retry_delay_seconds == 1.5
 
 
 def test_only_a_write_that_ends_consent_is_a_revocation() -> None:

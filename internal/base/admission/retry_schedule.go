@@ -3,8 +3,6 @@ package admission
 import "time"
 
 const (
-	// Refused clients return at retryRateFactor times the service rate, so that a full queue stays full.
-	retryRateFactor = 1.25
 	// serviceRateWindow is the time over which the service rate is averaged.
 	serviceRateWindow = 4 * time.Second
 	minRetryDelay     = time.Second
@@ -34,14 +32,15 @@ func (s *RetrySchedule) advanceWindow(now time.Time) {
 	}
 }
 
-// ScheduleRetry returns the retry delay of a refused client. At least minPerSecond clients return per second.
-func (s *RetrySchedule) ScheduleRetry(now time.Time, minPerSecond float64) time.Duration {
+// ScheduleRetry returns the retry delay of a refused client. Those clients return at rateFactor
+// times the service rate, which must exceed 1 to keep the queue full, and at least at minPerSecond.
+func (s *RetrySchedule) ScheduleRetry(now time.Time, rateFactor, minPerSecond float64) time.Duration {
 	s.advanceWindow(now)
 	if earliestTime := now.Add(minRetryDelay); s.lastRetryTime.Before(earliestTime) || now.Sub(s.lastRefusalTime) >= scheduleTimeout {
 		s.lastRetryTime = earliestTime
 	}
 	servedPerSecond := max(s.servedPerSecond, float64(s.servedCount)/serviceRateWindow.Seconds())
-	interval := time.Duration(float64(time.Second) / max(retryRateFactor*servedPerSecond, minPerSecond))
+	interval := time.Duration(float64(time.Second) / max(rateFactor*servedPerSecond, minPerSecond))
 	s.lastRefusalTime, s.lastRetryTime = now, s.lastRetryTime.Add(interval)
 	return s.lastRetryTime.Sub(now)
 }

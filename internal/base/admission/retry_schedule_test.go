@@ -8,7 +8,7 @@ import (
 )
 
 func TestRetriesFollowTheServiceRateForAnyBacklog(t *testing.T) {
-	const servedPerSecond = 200
+	const servedPerSecond, rateFactor = 200, 1.25
 	for _, backlogCount := range []int{1000, 200_000} {
 		var schedule RetrySchedule
 		now := time.Now()
@@ -18,11 +18,11 @@ func TestRetriesFollowTheServiceRateForAnyBacklog(t *testing.T) {
 		}
 		countsBySecond := map[int]int{}
 		for range backlogCount {
-			countsBySecond[int(schedule.ScheduleRetry(now, 25).Seconds())]++
+			countsBySecond[int(schedule.ScheduleRetry(now, rateFactor, 25).Seconds())]++
 		}
 		for second := 1; second < len(countsBySecond); second++ {
-			require.InDelta(t, retryRateFactor*servedPerSecond, countsBySecond[second], 2, "second %d", second)
+			require.InDelta(t, rateFactor*servedPerSecond, countsBySecond[second], 2, "second %d", second)
 		}
-		require.Less(t, schedule.ScheduleRetry(now.Add(scheduleTimeout), 25), 2*minRetryDelay, "a later overload starts a new schedule")
+		require.Less(t, schedule.ScheduleRetry(now.Add(scheduleTimeout), rateFactor, 25), 2*minRetryDelay, "a later overload starts a new schedule")
 	}
 }

@@ -11,6 +11,10 @@ import (
 // deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
 const deferAcceptSeconds = 5
 
+// retransmissionTimeout is two of the longest supported round trips. The kernel repeats a segment that its own queue
+// has dropped twice a second, without a backoff, so the connections of a backlog can keep a link full by themselves.
+const retransmissionTimeout = 6 * time.Second
+
 // ReadTCPInfo returns the zero value after an error. Its system call is raw: see UseRawCalls.
 func ReadTCPInfo(descriptor int) (info unix.TCPInfo) {
 	size := uint32(unix.SizeofTCPInfo)
@@ -50,4 +54,14 @@ func configureListener(descriptor int) error {
 // receive now. The sockets of a listener inherit it.
 func LimitUnsentBytes(descriptor, byteCount int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+// LimitRetransmissions makes the kernel end a connection whose output stays unacknowledged for retransmissionTimeout, or
+// restores the default of about 15 minutes. The sockets of a listener inherit it. A kernel without the option keeps its default.
+func LimitRetransmissions(descriptor int, isEnabled bool) {
+	timeoutMs := 0
+	if isEnabled {
+		timeoutMs = int(retransmissionTimeout.Milliseconds())
+	}
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMs)
 }

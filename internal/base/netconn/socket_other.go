@@ -9,3 +9,6 @@ func configureListener(int) error { return nil }
 
 // LimitUnsentBytes does nothing.
 func LimitUnsentBytes(_, _ int) error { return nil }
+
+// LimitRetransmissions does nothing.
+func LimitRetransmissions(int, bool) {}

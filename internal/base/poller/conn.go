@@ -58,9 +58,14 @@ type Interactive struct {
 	GetClass func(firstBytes []byte) admission.Class
 	// FormatRefusal, if not nil, returns the last bytes of a connection that a full queue closes. They ask its client to wait for retryDelay.
 	FormatRefusal func(retryDelay time.Duration) []byte
+	// FormatQueueNotice, if not nil, returns the first bytes of a connection of the class admission.Revocation or admission.Read that waits
+	// on a congested link, while other servers have a backlog too. They ask its client to open no further connection for holdDelay.
+	FormatQueueNotice func(holdDelay time.Duration) []byte
 	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions may share. While it is high,
 	// and no handshake is faster, connections without priority stay pending and start at a reduced rate. It must not block.
 	GetQueueDelay func() time.Duration
+	// IsQueueDelayUnknown, if not nil, reports that the peers which GetQueueDelay measures are silent. Slow handshakes then replace it. It must not block.
+	IsQueueDelayUnknown func() bool
 	// IsLagging, if not nil, reports whether the server would answer a new read late. Connections of the class
 	// admission.Read then stay pending for 250 ms, in which their clients can try another server. It must not block.
 	IsLagging func() bool

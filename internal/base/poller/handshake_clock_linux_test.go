@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
 func TestHandshakesBoundTheQueueDelayOnlyWhileTheyComplete(t *testing.T) {
@@ -21,23 +19,24 @@ func TestHandshakesBoundTheQueueDelayOnlyWhileTheyComplete(t *testing.T) {
 	require.Equal(t, time.Second, clock.getMaxQueueDelay(startTime.Add(time.Second)), "a newer handshake is late")
 }
 
-func TestDelayOfAPeerDoesNotSlowFastHandshakes(t *testing.T) {
-	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	l := &loop{listener: netconn.GetDescriptor(listener), coreCount: 1, config: Config{MaxConnectionCount: 100, Interactive: &Interactive{
-		MaxPendingCount: 2, GetQueueDelay: func() time.Duration { return time.Second },
-	}}}
-	isCongestedAfter := func(handshakeDuration time.Duration) bool {
-		startTime := time.Now()
-		l.handshakes.recordStart(startTime)
-		l.handshakes.recordCompletion(startTime, startTime.Add(handshakeDuration))
-		for range 4 {
-			l.admitConnections(1)
-			time.Sleep(110 * time.Millisecond)
-		}
-		return l.pending.pacer.IsCongested()
+func TestQueueDelayIsThatOfTheOwnLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerDelay, handshakeDuration, expected time.Duration
+		isPeerSilent                           bool
+		handshakeCount                         int64
+	}{
+		"slow peer":                  {peerDelay: time.Second, handshakeDuration: time.Millisecond, expected: time.Millisecond},
+		"saturated link":             {peerDelay: 200 * time.Millisecond, handshakeDuration: time.Second, expected: 200 * time.Millisecond},
+		"slow clients":               {handshakeDuration: time.Second, handshakeCount: 1000},
+		"outage":                     {isPeerSilent: true, handshakeDuration: 100 * time.Millisecond, handshakeCount: 1000},
+		"outage and one slow client": {isPeerSilent: true, handshakeDuration: time.Second, handshakeCount: 1},
+		"link that silences peers":   {isPeerSilent: true, handshakeDuration: time.Second, handshakeCount: 1000, expected: 700 * time.Millisecond},
+	} {
+		l := &loop{config: Config{Interactive: &Interactive{
+			GetQueueDelay: func() time.Duration { return test.peerDelay }, IsQueueDelayUnknown: func() bool { return test.isPeerSilent },
+		}}}
+		l.handshakeCount.Store(test.handshakeCount)
+		l.handshakes.recordCompletion(time.Unix(1, 0), time.Unix(1, 0).Add(test.handshakeDuration))
+		require.Equal(t, test.expected, l.estimateQueueDelay(), name)
 	}
-	require.False(t, isCongestedAfter(5*time.Millisecond))
-	require.True(t, isCongestedAfter(time.Second))
 }

@@ -20,6 +20,7 @@ type pendingClass struct {
 	// connections is oldest first.
 	connections []pendingConnection
 	retries     admission.RetrySchedule
+	notices     noticeSender
 }
 
 func (q *ordinaryQueue) countConnections() (count int) {
@@ -114,5 +115,10 @@ func (q *ordinaryQueue) closeConnections() {
 // unread input resets the connection. After an error the client sees only the close, as after a crash.
 func sendRefusal(descriptor int, refusal, buffer []byte) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&refusal[0])), uintptr(len(refusal)), unix.MSG_NOSIGNAL|unix.MSG_MORE, 0, 0)
+	sendMessage(descriptor, refusal, unix.MSG_MORE)
+}
+
+// sendMessage ignores errors. A socket without earlier output has room for a short message.
+func sendMessage(descriptor int, message []byte, flags uintptr) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), unix.MSG_NOSIGNAL|flags, 0, 0)
 }

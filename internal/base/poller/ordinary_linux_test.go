@@ -66,3 +66,37 @@ func TestFullQueueRefusesAReadBeforeAnOlderRevocationAndNamesADelay(t *testing.T
 	}
 	require.Len(t, l.pending.ordinary.classes[admission.Revocation].connections, 1)
 }
+
+func TestQueueNoticesFollowOnlyABacklogThatOtherServersShare(t *testing.T) {
+	for isShared, expectedNoticeCount := range map[bool]int{true: sampleStride - 1, false: 0} {
+		var q ordinaryQueue
+		listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		addConnections := func(acceptTime time.Time, isAbandoned bool) {
+			for range sampleStride {
+				client := dialAndSendByte(t, listener.Addr().String())
+				accepted, err := listener.AcceptTCP()
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = accepted.Close() })
+				if isAbandoned {
+					require.NoError(t, client.Close())
+					_, _ = io.Copy(io.Discard, accepted)
+				}
+				q.addConnection(admission.Revocation, pendingConnection{descriptor: netconn.GetDescriptor(accepted), acceptTime: acceptTime})
+			}
+		}
+		now := time.Now()
+		addConnections(now.Add(-sampleDelay), !isShared)
+		addConnections(now.Add(-noticeDelay), false)
+		noticeCount := 0
+		for range 2 {
+			q.sendQueueNotices(now, func(holdDelay time.Duration) []byte {
+				require.Equal(t, holdDelayFactor*sampleDelay, holdDelay)
+				noticeCount++
+				return []byte{1}
+			})
+		}
+		require.Equal(t, expectedNoticeCount, noticeCount)
+	}
+}

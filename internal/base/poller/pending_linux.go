@@ -15,8 +15,9 @@ const (
 	// minPendingTime passes before a pending connection is closed. From that delay its client infers overload.
 	minPendingTime = 500 * time.Millisecond
 	// acceptsPerSession bounds the share of a saturated server's time that goes to connections which it
-	// then closes. Beyond it the kernel drops connection requests, at no cost to this process.
-	acceptsPerSession = 2
+	// then closes. Beyond it the kernel drops connection requests, whose clients repeat them without a retry delay.
+	// It allows for two connections of each write at three times the capacity, and for the scheduled retries.
+	acceptsPerSession = 8
 	// maxAcceptsPerSession replaces it unless ordinary connections fill the pending queue. It keeps
 	// the listen queue short, where a flood of false claims would delay every other client.
 	maxAcceptsPerSession = 32
@@ -28,7 +29,11 @@ const (
 	pendingPollInterval = 5 * time.Millisecond
 	// Claimants may exceed Config.MaxConnectionCount by one in reserveDivisor.
 	reserveDivisor = 10
-	// Refused clients return at least at minRetriesPerSecond. While every session waits on an uncongested link, as for a majority,
+	// Refused clients return at a multiple of the service rate. A refusal costs a fifth of a call's bytes, but only a
+	// twenty-fifth of its CPU time. Without a queue notice, which only a congested link sends, a write has two connections.
+	congestedRetryFactor = 1.25
+	defaultRetryFactor   = 3
+	// They return at least at minRetriesPerSecond. While every session waits on an uncongested link, as for a majority,
 	// idleRetriesPerCore per second apply: the later service rate is unknown, and those refusals take a tenth of a core.
 	minRetriesPerSecond = 25
 	idleRetriesPerCore  = 2000
@@ -57,6 +62,7 @@ type pendingQueue struct {
 type pendingConnection struct {
 	descriptor int
 	acceptTime time.Time
+	notice     noticeState
 }
 
 func (q *pendingQueue) countConnections() int {
@@ -87,11 +93,7 @@ func (l *loop) getReserveCount() int { return max(2, l.config.MaxConnectionCount
 // admitConnections starts at most limit sessions, and returns their number. Claimants get half of them if others wait too.
 func (l *loop) admitConnections(limit int) int {
 	q := &l.pending
-	var queueDelay time.Duration
-	if getDelay := l.config.Interactive.GetQueueDelay; getDelay != nil {
-		queueDelay = min(getDelay(), l.handshakes.getMaxQueueDelay(time.Now()))
-	}
-	q.pacer.RefillTokens(time.Now(), queueDelay)
+	q.pacer.RefillTokens(time.Now(), l.estimateQueueDelay())
 	q.isLagging = l.config.Interactive.IsLagging != nil && l.config.Interactive.IsLagging()
 	ordinaryLimit := q.pacer.GetTokenCount()
 	if hasBacklog := l.config.Interactive.HasBacklog; hasBacklog != nil && hasBacklog() {
@@ -108,6 +110,9 @@ func (l *loop) admitConnections(limit int) int {
 	q.pacer.TakeTokens(ordinaryCount)
 	count += ordinaryCount
 	count += l.admitClaimants(limit - count)
+	if formatNotice := l.config.Interactive.FormatQueueNotice; formatNotice != nil && q.pacer.IsCongested() {
+		q.ordinary.sendQueueNotices(time.Now(), formatNotice)
+	}
 	if !q.isEmpty() {
 		l.missingSlotCount = max(l.missingSlotCount, q.countConnections()-l.getFreeSlotCount())
 	}
@@ -138,7 +143,7 @@ func (l *loop) acceptPendingConnections(limit, ordinaryLimit int) (count int) {
 			l.addConnection(descriptor, false)
 			count++
 		default:
-			l.queueConnection(pendingConnection{descriptor, now})
+			l.queueConnection(pendingConnection{descriptor: descriptor, acceptTime: now})
 		}
 	}
 	return count
@@ -170,11 +175,13 @@ func (l *loop) refuseOldest(now time.Time) bool {
 	descriptor := class.connections[0].descriptor
 	class.connections = class.connections[1:]
 	if formatRefusal := l.config.Interactive.FormatRefusal; formatRefusal != nil && !netconn.ReadTCPState(descriptor).IsClosed {
-		minPerSecond := minRetriesPerSecond
-		if l.getFreeSlotCount() <= 0 && !q.pacer.IsCongested() {
+		rateFactor, minPerSecond := float64(defaultRetryFactor), minRetriesPerSecond
+		if q.pacer.IsCongested() {
+			rateFactor = congestedRetryFactor
+		} else if l.getFreeSlotCount() <= 0 {
 			minPerSecond = idleRetriesPerCore * l.coreCount
 		}
-		sendRefusal(descriptor, formatRefusal(class.retries.ScheduleRetry(now, float64(minPerSecond))), q.firstBytes[:])
+		sendRefusal(descriptor, formatRefusal(class.retries.ScheduleRetry(now, rateFactor, float64(minPerSecond))), q.firstBytes[:])
 	}
 	closeDescriptor(descriptor)
 	return true

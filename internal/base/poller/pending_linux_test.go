@@ -43,7 +43,7 @@ func TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty(t *testing.T) {
 
 			descriptor, errno := l.acceptDescriptor()
 			require.Zero(t, errno)
-			l.queueConnection(pendingConnection{descriptor, time.Now()})
+			l.queueConnection(pendingConnection{descriptor: descriptor, acceptTime: time.Now()})
 			l.config.Interactive.MaxPendingCount = 1
 			l.admitConnections(0)
 			require.Error(t, dial(net.Dialer{Timeout: 200 * time.Millisecond}))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/governor"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -106,6 +107,7 @@ func (l *loop) registerListener() error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}
 	if l.config.Interactive != nil {
 		event.Events |= unix.EPOLLET
+		netconn.LimitRetransmissions(l.listener, true)
 	} else if err := unix.Listen(l.listener, maxBacklogPerCore*l.coreCount); err != nil {
 		return err
 	}

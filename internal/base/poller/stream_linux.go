@@ -30,6 +30,8 @@ func (s *socket) moveToRuntime() (net.Conn, error) {
 			return nil, os.NewSyscallError("epoll_ctl", err)
 		}
 	}
+	// The limit would also end a transfer whose client pauses.
+	netconn.LimitRetransmissions(s.descriptor, false)
 	conn := &fileConn{File: os.NewFile(uintptr(s.descriptor), "socket")}
 	switch peer := peer.(type) {
 	case *unix.SockaddrInet4:

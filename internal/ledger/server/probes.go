@@ -19,14 +19,17 @@ var errProbeConfirmed = errors.New("the handshake is a probe, and this replica r
 func (s *server) answerProbes(config *tls.Config) *tls.Config {
 	getConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, protocol.ProbeALPN) {
-			if leaderTime := s.leaderTime.Load(); leaderTime != nil && time.Since(*leaderTime) < leaderGracePeriod {
-				return nil, errProbeConfirmed
-			}
+		if slices.Contains(hello.SupportedProtos, protocol.ProbeALPN) && s.hasReachedLeaderWithin(leaderGracePeriod) {
+			return nil, errProbeConfirmed
 		}
 		return getConfig(hello)
 	}
 	return config
+}
+
+func (s *server) hasReachedLeaderWithin(duration time.Duration) bool {
+	leaderTime := s.leaderTime.Load()
+	return leaderTime != nil && time.Since(*leaderTime) < duration
 }
 
 // checkLeader reports whether the replica has a leader and applies entries, and sets leaderTime if that leader also answers promptly.

@@ -189,9 +189,10 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 		Handler: config.RefuseRevokedNodes(config.ServerList.WrapHandler(s.newHandler())),
 		TLS:     s.answerProbes(limitHedges(config.NewServerTLSConfig())), WatchCertificate: config.WatchCertificate, StallTimeout: config.StallTimeout, Logger: s.logger,
 		MaxConnectionCount: connectionCount, GetQueueDelay: s.replica.GetLinkDelay, ReportLoad: s.reportLoad,
-		IsLagging:         func() bool { return s.replica.GetApplyLag() > maxApplyLag },
-		HasBacklog:        func() bool { return s.replica.CountBacklog() >= admission.BatchSizePerCore*governor.GetMaxCoreCount() },
-		ExtraPendingCount: min(max(fileLimit-connectionCount-reservedFileCount, 0), maxExtraPendingCount),
+		IsQueueDelayUnknown: func() bool { return !s.hasReachedLeaderWithin(2 * leaderCheckInterval) },
+		IsLagging:           func() bool { return s.replica.GetApplyLag() > maxApplyLag },
+		HasBacklog:          func() bool { return s.replica.CountBacklog() >= admission.BatchSizePerCore*governor.GetMaxCoreCount() },
+		ExtraPendingCount:   min(max(fileLimit-connectionCount-reservedFileCount, 0), maxExtraPendingCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
 			if identity.Role == pki.RoleLedger {
 				defer config.WatchRevocation(identity, func() { _ = conn.NetConn().Close() })()

@@ -60,9 +60,9 @@ type Config struct {
 	MaxConnectionCount int
 	// ExtraPendingCount further connections may wait for their handshake. Each costs only a descriptor.
 	ExtraPendingCount int
-	// GetQueueDelay, IsLagging and HasBacklog are those of poller.Interactive.
-	GetQueueDelay         func() time.Duration
-	IsLagging, HasBacklog func() bool
+	// GetQueueDelay, IsQueueDelayUnknown, IsLagging and HasBacklog are those of poller.Interactive.
+	GetQueueDelay                              func() time.Duration
+	IsQueueDelayUnknown, IsLagging, HasBacklog func() bool
 	// ReportLoad is that of poller.Config.
 	ReportLoad func(poller.Load)
 	// StallTimeout replaces netconn.StallTimeout if it is not 0. It also closes idle connections.
@@ -155,12 +155,13 @@ func (s *Server) ServeListener(listener net.Listener) error {
 	pendingCount := max(1, s.config.MaxConnectionCount/pendingDivisor)
 	interactive := &poller.Interactive{
 		MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay, IsLagging: s.config.IsLagging, HasBacklog: s.config.HasBacklog,
+		IsQueueDelayUnknown: s.config.IsQueueDelayUnknown,
 		ClaimsPriority: func(clientHello []byte) bool {
 			return s.config.TLS != nil && (bytes.Contains(clientHello, []byte(protocol.CredentialALPN)) || bytes.Contains(clientHello, []byte(protocol.ProbeALPN)))
 		},
 	}
 	if s.config.TLS != nil {
-		interactive.GetClass, interactive.FormatRefusal = classifyHandshake, protocol.FormatOverloadNotice
+		interactive.GetClass, interactive.FormatRefusal, interactive.FormatQueueNotice = classifyHandshake, protocol.FormatOverloadNotice, protocol.FormatQueueNotice
 	}
 	return poller.ServeListener(s.lifetime, tcp, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,

@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 
-from fedfence.overload import read_retry_delay
+from fedfence.overload import limit_retransmissions, read_hold_delay, read_retry_delay
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
 
 _MAX_RESPONSE_SIZE = 65 << 20
@@ -104,8 +104,12 @@ class Connection(http.client.HTTPConnection):
         self.is_declinable = False
         # REVOCATION_ALPN, READ_ALPN or empty.
         self.purpose_alpn = ""
+        # It gets the seconds in which each dial was accepted or refused.
+        self.record_dial_answer: Callable[[float], None] = lambda _: None
         # That of the replica's overload notice, or 0.
         self.retry_delay_seconds = 0.0
+        # That of its queue notice until the handshake ends, or 0. It postpones the hedge and the next attempt.
+        self.hold_seconds = 0.0
         self.link = link
         self._revoked_count = 0
         self.was_dialed = self.was_shed = self._is_aborted = False
@@ -114,8 +118,13 @@ class Connection(http.client.HTTPConnection):
         link, start_time = self.link, time.monotonic()
         self._revoked_count = len(link.directory.revoked.names)
         self.timeout = self._compute_timeout(0, self.dial_timeout_seconds)
-        self._open_socket()
+        try:
+            self._open_socket()
+        except ConnectionRefusedError:
+            self.record_dial_answer(time.monotonic() - start_time)
+            raise
         dial_time = self.progress_time = time.monotonic()
+        self.record_dial_answer(dial_time - start_time)
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
         self.was_dialed = True
         self.sock.settimeout(self._compute_timeout(0, self.handshake_timeout_seconds))
@@ -124,7 +133,12 @@ class Connection(http.client.HTTPConnection):
             self.sock = link.wrap_socket(
                 self.sock, standby_token, is_declinable=self.is_declinable, purpose_alpn=self.purpose_alpn
             )
+            if self.purpose_alpn:
+                limit_retransmissions(self.sock)
+                self.hold_seconds = read_hold_delay(self.sock)
+                self.progress_time += self.hold_seconds
             self.sock.do_handshake()
+            self.hold_seconds = 0
             link.directory.check_peer(self.sock, link.role)
         except OSError as error:
             self.retry_delay_seconds = read_retry_delay(self.sock, error)

@@ -20,8 +20,15 @@ _DEFERRABLE_READS = {
     "DeviceService/ListDeviceMandates",
     "DeviceService/ReportDeviceStatus",
 }
-# A notice is unauthenticated, and describes one replica. It therefore delays a call by at most its age plus this.
-_BASE_NOTICE_SECONDS = 5.0
+# An overload notice is unauthenticated, and describes one replica. It delays a call by at most its age plus these.
+_FIRST_NOTICE_SECONDS = 5.0
+_LATER_NOTICE_SECONDS = 60.0
+# A dial that takes this long has usually lost its first connection request.
+_LATE_DIAL_SECONDS = 0.9
+# A queue notice is a TLS warning whose description is a number of seconds.
+_WARNING_ALERT_PREFIX = bytes([21, 3, 3, 0, 2, 1])
+_MAX_HOLD_SECONDS = 60
+_RETRANSMISSION_TIMEOUT_MS = 6000
 _DELAY_SIZE = 4
 
 
@@ -32,6 +39,30 @@ def get_purpose_alpn(procedure: str, request: JsonObject) -> str:
         if decode_base64(request["write"]["payload"]).startswith(tuple(map(encode_prefixed, REVOCATION_TAGS))):
             return REVOCATION_ALPN
     return READ_ALPN if procedure in _DEFERRABLE_READS else ""
+
+
+def limit_retransmissions(tcp_socket: socket.socket) -> None:
+    """Make Linux end a connection whose output stays unacknowledged, so that a backlog cannot fill a link with it."""
+    with suppress(AttributeError, OSError):
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _RETRANSMISSION_TIMEOUT_MS)
+
+
+def read_hold_delay(tls_socket: ssl.SSLSocket) -> float:
+    """Start the handshake, wait for the server's first bytes, and return the seconds of a queue notice, or 0."""
+    timeout_seconds = tls_socket.gettimeout()
+    try:
+        tls_socket.setblocking(False)
+        tls_socket.do_handshake()
+    except ssl.SSLWantReadError:
+        tls_socket.settimeout(timeout_seconds)
+        first_bytes = socket.socket.recv(tls_socket, len(_WARNING_ALERT_PREFIX) + 2, socket.MSG_PEEK)
+        if first_bytes[:-1] == _WARNING_ALERT_PREFIX:
+            return min(first_bytes[-1], _MAX_HOLD_SECONDS)
+    except ssl.SSLWantWriteError:
+        pass
+    finally:
+        tls_socket.settimeout(timeout_seconds)
+    return 0.0
 
 
 def read_retry_delay(tls_socket: socket.socket | None, error: OSError) -> float:
@@ -50,12 +81,37 @@ class OverloadBackoff:
 
     def __init__(self) -> None:
         self._start_time = self._retry_time = self._overlap_time = time.monotonic()
+        self._has_notice = False
+        # Set by a notice, a late dial or unacknowledged output, until a dial is answered promptly.
+        self._is_congested = False
 
-    def record_notice(self, delay_seconds: float) -> None:
-        """`delay_seconds` is 0 after a failure without a notice."""
-        now = time.monotonic()
-        if delay_seconds > (max_seconds := _BASE_NOTICE_SECONDS + now - self._start_time):
-            delay_seconds = max_seconds * random.uniform(0.75, 1)
+    def record_dial_answer(self, delay_seconds: float) -> None:
+        """`delay_seconds` is the time in which a dial was accepted or refused. Any thread may call this."""
+        self._is_congested = delay_seconds >= _LATE_DIAL_SECONDS
+
+    def record_failure(
+        self,
+        notice_seconds: float,
+        *,
+        hold_seconds: float = 0,
+        is_dial_timeout: bool = False,
+        lost_output: bool = False,
+    ) -> None:
+        """`notice_seconds` and `hold_seconds` are the delays of an overload notice and of a queue notice, or 0."""
+        now, delay_seconds = time.monotonic(), notice_seconds
+        age_seconds = now - self._start_time
+        if notice_seconds:
+            max_seconds = age_seconds + (_LATER_NOTICE_SECONDS if self._has_notice else _FIRST_NOTICE_SECONDS)
+            self._has_notice = self._is_congested = True
+            if notice_seconds > max_seconds:
+                delay_seconds = max_seconds * random.uniform(0.75, 1)
+        elif hold_seconds:
+            # The other replicas have a backlog, and a crash would otherwise send them this one's whole queue at once.
+            self._is_congested, delay_seconds = True, random.uniform(0, hold_seconds / 2)
+        elif lost_output or (is_dial_timeout and self._is_congested):
+            self._is_congested = True
+            # A link that loses most packets delivers no notice. Silence alone may be an outage, which needs no delay.
+            delay_seconds = age_seconds * random.uniform(0.25, 0.5)
         if delay_seconds and now + delay_seconds > self._retry_time:
             # The replica has scheduled one connection. A second would displace another client from its queue.
             self._retry_time, self._overlap_time = now + delay_seconds, now + 2 * delay_seconds

@@ -1,5 +1,6 @@
 """Retries and failover across the servers of one role."""
 
+import errno
 import http.client
 import itertools
 import math
@@ -143,6 +144,8 @@ class ServerGroup:
                 break
             connection, kept_connection = kept_connection or Connection(self._link, server), None
             connection.timeout_seconds, is_kept = _double_duration(self._attempt_timeout_seconds, timeout_count), False
+            if link.role == "ledger":
+                connection.record_dial_answer = backoff.record_dial_answer
             if congestion_count == retry_budget.congestion_count - 1:
                 connection.timeout_seconds = self._compute_last_timeout(min(deadline, retry_budget.reply_deadline))
             try:
@@ -152,7 +155,7 @@ class ServerGroup:
                 return result
             except _RETRYABLE_ERRORS as error:
                 retry_time = self._record_failure(server, error, errors, failure_count)
-                backoff.record_notice(connection.retry_delay_seconds)
+                _update_backoff(backoff, connection, error)
                 retry_time = max(retry_time, backoff.get_attempt_time(has_open_attempt=False))
                 if not retry_budget.is_discovery:
                     self._record_unreachable(connection, error, unreachable, servers)
@@ -223,6 +226,7 @@ class ServerGroup:
                 server = rotation.find_server(is_overdue=is_overdue, is_confirmed=is_confirmed)
                 if server and now >= start_time:
                     connection, retry_time = Connection(self._link, server), math.inf
+                    connection.record_dial_answer = backoff.record_dial_answer
                     rotation.take_server(server)
                     if is_hedge or not attempt_count:
                         race.add_connection(connection)
@@ -257,7 +261,7 @@ class ServerGroup:
                 rotation.return_server(connection.server)
                 if race.has_lost(connection):
                     continue
-                backoff.record_notice(connection.retry_delay_seconds)
+                _update_backoff(backoff, connection, result)
                 self._record_unreachable(connection, result, unreachable, servers)
                 timeout_count += isinstance(result, TimeoutError)
                 dialed_timeout_count += isinstance(result, TimeoutError) and connection.was_dialed
@@ -334,6 +338,15 @@ class ServerGroup:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds
+
+
+def _update_backoff(backoff: OverloadBackoff, connection: Connection, error: Exception) -> None:
+    backoff.record_failure(
+        connection.retry_delay_seconds,
+        hold_seconds=connection.hold_seconds,
+        is_dial_timeout=isinstance(error, TimeoutError) and not connection.was_dialed,
+        lost_output=isinstance(error, TimeoutError) and connection.was_dialed and error.errno == errno.ETIMEDOUT,
+    )
 
 
 def _build_unavailable_error(errors: dict[Server, str]) -> UnavailableError:

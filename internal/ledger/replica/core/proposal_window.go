@@ -13,8 +13,8 @@ const (
 	maxTotalWindowCost = 3 * maxWindowCost
 	// backlogStallTimeout without an answer means that the proposals wait for a majority, and not for cores.
 	backlogStallTimeout = time.Second
-	// A commit latency above minBacklogLatency is not due to distance or to a slow disk, which need many proposals in progress.
-	minBacklogLatency = 2 * time.Second
+	// A proposal that has waited minOutageDuration for its leader shows an outage, and not only an election.
+	minOutageDuration = 2 * time.Second
 )
 
 // proposalWindow bounds the proposals of one class that this replica has sent and the leader has not
@@ -27,8 +27,8 @@ type proposalWindow struct {
 	// The highest ID that the leader has answered, and the time of its last answer.
 	answeredID uint64
 	answeredAt time.Duration
-	// answerLatency is the time for which the last answered proposal was in the window.
-	answerLatency time.Duration
+	// isDraining is set if the last answered proposal had waited through an outage.
+	isDraining bool
 }
 
 // fillWindows sends the waiting proposals for which there is room.
@@ -50,13 +50,13 @@ func (c *Core) fillWindows() {
 
 // CountBacklog returns the number of proposals that further handshakes would only delay, or 0 while the leader answers none.
 // Those are the proposals that wait for a window: a higher commit latency needs more within it for the same throughput. A voter, whose
-// cores are on the path of every commit, also counts a window that drains as after an outage. See journal/decisions/bounded-retries.md.
+// cores are on the path of every commit, also counts a window that drains after an outage. See journal/decisions/bounded-retries.md.
 func (c *Core) CountBacklog() int {
 	count, isLeaderAnswering := len(c.requests.waiting), false
 	for i := range c.requests.windows {
 		window := &c.requests.windows[i]
 		isLeaderAnswering = isLeaderAnswering || window.answeredID > 0 && c.now-window.answeredAt < backlogStallTimeout
-		if !protocol.IsGateway(c.name) && window.answerLatency > minBacklogLatency {
+		if !protocol.IsGateway(c.name) && window.isDraining {
 			count += window.proposalCount
 		}
 	}

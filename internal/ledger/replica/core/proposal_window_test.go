@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,9 +39,10 @@ func TestBacklogCountsOnlyWhileTheLeaderAnswersAndExcludesAGatewaysWindow(t *tes
 			}
 		}
 		require.Zero(t, c.CountBacklog(), "an outage leaves the cores to handshakes")
+		c.now += time.Minute
 		answerProposals(1)
 		require.Equal(t, 99, c.CountBacklog(), "distance and slow disks need the whole window")
-		c.now += minBacklogLatency + 1
+		c.requests.leaderChangedAt = minOutageDuration
 		answerProposals(1)
 		require.Equal(t, expectedWindowCount+98, c.CountBacklog(), name)
 		c.now += backlogStallTimeout

@@ -23,9 +23,10 @@ type requestTable struct {
 	waiting map[uint64]*peerv1.Request
 	windows [priorityCount]proposalWindow
 	// Confirmed reads that wait for the local ledger.
-	unappliedReads map[uint64]*peerv1.Response
-	leader         leaderID
-	forwarding     forwarding
+	unappliedReads  map[uint64]*peerv1.Response
+	leader          leaderID
+	leaderChangedAt time.Duration
+	forwarding      forwarding
 }
 
 type pendingRequest struct {
@@ -102,7 +103,7 @@ func (c *Core) followLeaderChange() {
 		return
 	}
 	c.config.Logger.Info("leader changed", "leader", leader.name, "term", c.log.hardState.Term)
-	c.requests.leader, c.requests.forwarding = leader, forwarding{}
+	c.requests.leader, c.requests.leaderChangedAt, c.requests.forwarding = leader, c.now, forwarding{}
 	c.retryRequests(true)
 }
 
@@ -172,7 +173,7 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 	if window := pending.window; window != nil {
 		window.answeredAt = c.now
 		if !response.Held {
-			window.answeredID, window.answerLatency = max(window.answeredID, response.Id), c.now-pending.startedAt
+			window.answeredID, window.isDraining = max(window.answeredID, response.Id), c.requests.leaderChangedAt-pending.startedAt >= minOutageDuration
 		}
 	}
 	pending.leaveWindow()
