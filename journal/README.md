@@ -180,6 +180,7 @@ The authors, testers and reviewers are models.
 - [separate-servers](measurements/separate-servers.md): The Commons on three separate servers.
 - [tenfold-latency](measurements/tenfold-latency.md): The revocation tail at ten times the Commons.
 - [scale-runs](measurements/scale-runs.md): Both loads with the rebuilt scheduler, mirrors and hedging.
+- [time-breakdown](measurements/time-breakdown.md): Where the time goes at both loads, by stage and by machine.
 - [consent-writes](measurements/consent-writes.md): Consent writes against etcd.
 - [audit-load](measurements/audit-load.md): The cost of audits under load.
 - [growth](measurements/growth.md): The growth of memory and disk.
