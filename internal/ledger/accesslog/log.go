@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -148,13 +149,12 @@ func (l *Log) closeFile() error {
 // openFile continues the last file, or begins the next if that is full.
 func (l *Log) openFile() error {
 	numbers, err := l.ListFileNumbers()
-	if err = errors.Join(err, durable.MkdirAll(l.directory, 0o700)); err != nil {
+	retainedNumber, retainedErr := l.findRetainedNumber()
+	if err = errors.Join(err, retainedErr, durable.MkdirAll(l.directory, 0o700)); err != nil {
 		return err
 	}
-	number := uint64(1)
-	if len(numbers) > 0 {
-		number = numbers[len(numbers)-1]
-	}
+	// An operator may have removed the numbered files.
+	number := slices.Max(append(numbers, retainedNumber+1))
 	if info, err := os.Stat(l.getPath(number)); err == nil && info.Size() >= l.maxFileBytes {
 		number++
 	}

@@ -161,3 +161,59 @@ func TestRetainedFileSpansSeveralPages(t *testing.T) {
 	require.Len(t, times, entryCount)
 	require.IsIncreasing(t, times)
 }
+
+func appendEntries(t *testing.T, log *Log, firstTimeMs, entryCount int64) {
+	for index := range entryCount {
+		require.NoError(t, log.AppendEntry(newEntry(firstTimeMs+index)))
+	}
+	require.NoError(t, log.Close())
+}
+
+func TestRotationBetweenPagesSkipsAndRepeatsNoEntry(t *testing.T) {
+	const entryCount = 60_000
+	// The cursor is in a numbered file, in the retained file, or at its end.
+	for _, test := range []struct{ deletedCount, pageCount uint64 }{{0, 1}, {1, 1}, {1, 2}} {
+		log := NewShared(t.TempDir(), 1<<30)
+		log.maxFileBytes = pageBytes * 5 / 4
+		appendEntries(t, log, 0, entryCount)
+		for index := range test.deletedCount {
+			require.NoError(t, log.deleteFile(index+1))
+		}
+		request, earlierCount := new(fedfencev1.ListAccessesRequest), 0
+		for range test.pageCount {
+			page, err := log.ReadPage(request)
+			require.NoError(t, err)
+			request.PageToken, earlierCount = page.GetNextPageToken(), earlierCount+len(page.GetAccesses())
+		}
+		require.NoError(t, log.deleteFile(test.deletedCount+1))
+		times, retainedFromMs, damagedCount := readTimes(t, log, request)
+		require.Equal(t, entryCount-earlierCount, len(times), test)
+		require.EqualValues(t, earlierCount, times[0], test)
+		require.IsIncreasing(t, times)
+		require.Positive(t, retainedFromMs)
+		require.Zero(t, damagedCount)
+	}
+}
+
+func TestRemovalOfTheNumberedFilesHidesNoOtherEntry(t *testing.T) {
+	const maxBytes, entryCount = 128 << 10, 1500
+	log := NewShared(t.TempDir(), maxBytes)
+	appendEntries(t, log, 0, entryCount)
+	numbers, err := log.ListFileNumbers()
+	require.NoError(t, err)
+	for _, number := range numbers {
+		require.NoError(t, os.Remove(log.getPath(number)))
+	}
+	retainedTimes, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.NotEmpty(t, retainedTimes)
+	appendEntries(t, NewShared(log.directory, maxBytes), entryCount, 1)
+	times, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Equal(t, append(retainedTimes, entryCount), times)
+}
+
+func TestKnownBugReaderDisplacesTheirOwnEntries(t *testing.T) {
+	log := NewShared(t.TempDir(), 128<<10)
+	appendEntries(t, log, 0, 2000)
+	times, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Positive(t, times[0], "if the first entry is now retained, update staff-displace-access-log.md")
+}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -21,11 +22,11 @@ const pageBytes = 2 << 20
 // ErrInvalidPageToken means that ReadPage did not issue the request's token.
 var ErrInvalidPageToken = errors.New("page_token is not that of an earlier response")
 
-// cursor is the start of a line.
+// cursor is the start of a line in a numbered file, which may have been deleted since.
 type cursor struct {
 	FileNumber, Offset uint64
-	// IsRetained selects the retained file of FileNumber, which precedes the numbered files.
-	IsRetained bool
+	// FollowsDeletion makes the next numbered file report that earlier ones were deleted.
+	FollowsDeletion bool
 }
 
 // ReadPage returns the next entries that match the request, oldest first. It ignores the request's role.
@@ -37,46 +38,49 @@ func (l *Log) ReadPage(request *fedfencev1.ListAccessesRequest) (*fedfencev1.Lis
 		}
 	}
 	_ = l.WriteEntries() // A full disk must not hide the earlier entries, and the next SyncEntries reports it.
-	page := new(fedfencev1.ListAccessesResponse)
-	numbers, err := l.ListFileNumbers()
-	retainedNumber, retainedErr := l.findRetainedNumber()
-	// A file remains for a moment after its entries are retained.
-	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number <= retainedNumber })
-	index, exists := slices.BinarySearch(numbers, next.FileNumber)
-	if err = errors.Join(err, retainedErr); err != nil || index == len(numbers) {
-		return page, err
+	scan := pageScan{request: request, page: new(fedfencev1.ListAccessesResponse)}
+	source, err := l.openPageSource(next)
+	if err != nil || source.file == nil {
+		return scan.page, err
 	}
-	if retainedNumber > 0 && (next == cursor{} || next.IsRetained && next.FileNumber == retainedNumber) {
-		return l.readRetainedPage(request, cursor{retainedNumber, next.Offset, true})
+	defer source.file.Close()
+	if source.isRetained {
+		next, err = scan.scanRetainedFile(source, next)
+	} else {
+		next, err = scan.scanNumberedFile(source, next)
 	}
-	if !exists {
-		next = cursor{FileNumber: numbers[index]}
+	if err == nil && next != (cursor{}) {
+		scan.page.NextPageToken, err = binary.Append(nil, binary.BigEndian, next)
 	}
-	scan := pageScan{request: request, page: page, followsDeletion: !exists && next.FileNumber > 1}
-	scannedBytes, err := scan.scanFile(l.getPath(next.FileNumber), int64(next.Offset))
-	if err != nil {
-		return nil, err
-	}
-	if next.Offset += uint64(scannedBytes); scannedBytes < pageBytes {
-		if index+1 == len(numbers) {
-			return page, nil
-		}
-		next = cursor{FileNumber: numbers[index+1]}
-	}
-	page.NextPageToken, err = binary.Append(nil, binary.BigEndian, next)
-	return page, err
+	return scan.page, err
 }
 
-// readRetainedPage ends with a cursor in the deleted file, so that the next page reports the deletion.
-func (l *Log) readRetainedPage(request *fedfencev1.ListAccessesRequest, next cursor) (*fedfencev1.ListAccessesResponse, error) {
-	scan := pageScan{request: request, page: new(fedfencev1.ListAccessesResponse)}
-	scannedBytes, err := scan.scanFile(l.getRetainedPath(next.FileNumber), int64(next.Offset))
-	if err != nil {
-		return nil, err
+// pageSource is the file with the first line at or after a cursor. nextNumber is that of the following file, or 0.
+type pageSource struct {
+	file               *os.File
+	number, nextNumber uint64
+	isRetained         bool
+}
+
+// openPageSource excludes a concurrent rotation. It returns no file at the end of the log.
+func (l *Log) openPageSource(start cursor) (source pageSource, err error) {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	if source.number, err = l.findRetainedNumber(); err != nil {
+		return source, err
 	}
-	next.Offset, next.IsRetained = next.Offset+uint64(scannedBytes), scannedBytes >= pageBytes
-	scan.page.NextPageToken, err = binary.Append(nil, binary.BigEndian, next)
-	return scan.page, err
+	if source.isRetained = source.number > 0 && start.FileNumber <= source.number; source.isRetained {
+		source.file, err = os.Open(l.getRetainedPath(source.number))
+		return source, err
+	}
+	numbers, err := l.ListFileNumbers()
+	index, _ := slices.BinarySearch(numbers, start.FileNumber)
+	if err != nil || index == len(numbers) {
+		return source, err
+	}
+	source.number, source.nextNumber = numbers[index], append(numbers, 0)[index+1]
+	source.file, err = os.Open(l.getPath(source.number))
+	return source, err
 }
 
 type pageScan struct {
@@ -86,25 +90,61 @@ type pageScan struct {
 	followsDeletion bool
 }
 
-// scanFile scans fewer than pageBytes only at the end of the file.
-func (s *pageScan) scanFile(path string, offset int64) (scannedBytes int, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
+// scanNumberedFile returns the cursor of the next page, or the zero value.
+func (s *pageScan) scanNumberedFile(source pageSource, start cursor) (cursor, error) {
+	if source.number != start.FileNumber {
+		start = cursor{FileNumber: source.number, FollowsDeletion: source.number > 1}
 	}
-	defer file.Close()
-	reader := bufio.NewReaderSize(io.NewSectionReader(file, offset, math.MaxInt64), 64<<10)
-	for scannedBytes < pageBytes {
-		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, io.EOF) { // A line without an end may still be written.
-			break
-		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			return 0, err
-		}
+	s.followsDeletion = start.FollowsDeletion
+	scannedBytes := 0
+	err := scanLines(source.file, int64(start.Offset), func(line []byte) bool {
 		scannedBytes += len(line)
 		s.addLine(line)
+		return scannedBytes < pageBytes
+	})
+	if scannedBytes < pageBytes {
+		return cursor{FileNumber: source.nextNumber}, err
 	}
-	return scannedBytes, nil
+	return cursor{FileNumber: source.number, Offset: start.Offset + uint64(scannedBytes)}, err
+}
+
+// scanRetainedFile skips the lines whose origin precedes start, and returns the cursor of the next page.
+func (s *pageScan) scanRetainedFile(source pageSource, start cursor) (cursor, error) {
+	next := cursor{FileNumber: source.number + 1, FollowsDeletion: true}
+	startOrigin, scannedBytes := fmt.Appendf(nil, originFormat, start.FileNumber, start.Offset), 0
+	err := scanLines(source.file, 0, func(line []byte) bool {
+		origin := line[:min(originBytes, len(line))]
+		if scannedBytes == 0 && bytes.Compare(origin, startOrigin) < 0 {
+			return true
+		}
+		if scannedBytes >= pageBytes && bytes.Compare(origin, startOrigin) > 0 {
+			var parsed cursor
+			if _, err := fmt.Sscanf(string(origin), originFormat, &parsed.FileNumber, &parsed.Offset); err == nil {
+				next = parsed
+				return false
+			}
+		}
+		scannedBytes += len(line)
+		s.addLine(line[len(origin):])
+		return true
+	})
+	return next, err
+}
+
+// scanLines calls visitLine for each line from offset, until that returns false.
+func scanLines(file *os.File, offset int64, visitLine func(line []byte) bool) error {
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, offset, math.MaxInt64), 64<<10)
+	for {
+		line, err := reader.ReadSlice('\n')
+		if errors.Is(err, io.EOF) { // A line without an end may still be written.
+			return nil
+		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+			return err
+		}
+		if !visitLine(line) {
+			return nil
+		}
+	}
 }
 
 func (s *pageScan) addLine(line []byte) {

@@ -17,6 +17,9 @@ const (
 	retainedNameFormat = "v1-%010d.retained"
 	// The retained file is at most retainedFileCount times as large as a numbered one.
 	retainedFileCount = 4
+	// originFormat precedes each retained line. It has the file number and the offset that the line had, so a cursor outlasts a rotation.
+	originFormat = "%010d:%012d "
+	originBytes  = 24
 )
 
 // NewShared is New for a role with several readers. It also keeps the newest entries of each reader from the files
@@ -57,14 +60,18 @@ func (l *Log) deleteFile(number uint64) error {
 
 // retainEntries writes the retained file of number, from that of previousNumber and the numbered file.
 func (l *Log) retainEntries(previousNumber, number uint64) error {
-	data, err := os.ReadFile(l.getPath(number))
+	var data []byte
+	lines, err := os.ReadFile(l.getPath(number))
 	if err == nil && previousNumber > 0 {
-		var previous []byte
-		previous, err = os.ReadFile(l.getRetainedPath(previousNumber))
-		data = append(previous, data...)
+		data, err = os.ReadFile(l.getRetainedPath(previousNumber))
 	}
 	if err != nil {
 		return err
+	}
+	offset := 0
+	for line := range bytes.Lines(lines) {
+		data = append(fmt.Appendf(data, originFormat, number, offset), line...)
+		offset += len(line)
 	}
 	return durable.WriteFile(l.getRetainedPath(number), selectFairShares(data, int(retainedFileCount*l.maxFileBytes)), 0o600)
 }
