@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/cli/operator"
@@ -63,21 +64,43 @@ func TestStatusFailsBesideAnIsolatedReplica(t *testing.T) {
 	cli := &remoteCLI{t, started.Directory, t.TempDir()}
 	_, err := started.BlockTraffic([]string{"ledger-2"}, []string{"ledger-0", "ledger-1"})
 	require.NoError(t, err)
+	cli.requireSuccess("patient", "enroll", cli.getPath("patient.json"))
+	cli.requireFailure("ledger-2", "status")
 	require.Eventually(t, func() bool {
 		stdout, _, err := cli.executeCommand("", "status")
 		return err != nil && strings.HasSuffix(err.Error(), "Not recovered: ledger-2") && strings.Contains(stdout, "replica has no leader")
 	}, time.Minute, 100*time.Millisecond)
 }
 
-func TestSafeToStopRequiresRemainingClocksThatAgree(t *testing.T) {
+// startWithWrongClock returns once ledger-2 serves with a clock that is 2 s ahead, and the other replicas are healthy.
+func startWithWrongClock(t *testing.T) *remoteCLI {
 	t.Parallel()
 	cli, started := startRemoteCLI(t, 3)
 	require.NoError(t, started.KillNode("ledger-2"))
 	require.NoError(t, started.RestartWithClockOffset("ledger-2", 2*time.Second))
 	require.NoError(t, started.WaitUntilReady(t.Context()))
 	cli.requireSuccess("member", "safe-to-stop", "ledger-2", "--wait=1m")
+	return cli
+}
+
+func TestKnownBugMemberRemoveLeavesClocksThatDisagree(t *testing.T) {
+	cli := startWithWrongClock(t)
+	_, _, err := cli.executeCommand("", "member", "remove", "ledger-1", "--yes")
+	require.NoError(t, err, "if the removal is now refused, update safe-to-stop-ignores-wrong-clock.md")
+}
+
+func TestKnownBugNodeRevokeLeavesClocksThatDisagree(t *testing.T) {
+	cli := startWithWrongClock(t)
+	_, _, err := cli.executeCommand("", "node", "revoke", "ledger-1", "--yes")
+	require.NoError(t, err, "if the revocation is now refused, update safe-to-stop-ignores-wrong-clock.md")
+}
+
+func TestSafeToStopRequiresRemainingClocksThatAgree(t *testing.T) {
+	cli := startWithWrongClock(t)
 	require.Eventually(t, func() bool {
 		stdout, _, err := cli.executeCommand("", "member", "safe-to-stop", "ledger-1")
-		return err != nil && strings.Contains(stdout, "the clock of ledger-2 does not confirm that of ledger-0")
+		return assert.Error(t, err, stdout) && strings.Contains(stdout, "the clock of ledger-2 does not confirm that of ledger-0")
 	}, time.Minute, 100*time.Millisecond)
+	// This outlasts the validity of a clock sample.
+	cli.requireFailure("not safe to stop ledger-1", "member", "safe-to-stop", "ledger-1", "--wait=6s")
 }

@@ -7,4 +7,4 @@
 - **Fix:** `registerKey` reads the key generation again once the expiry is committed, and answers as for a repetition if that has changed. No attempt can commit later, because the state machine checks the expiry.
 - **Test:** `TestAttemptThatOutlastsItsCodeReportsTheKeyOfAnEarlierAttempt`.
 - **Cost:** None.
-- **Remains:** Below cluster version 4 the state machine does not know the expiry, so a first attempt can still commit after the rejection.
+- **Remains:** Below cluster version 4 the state machine does not know the expiry, so a first attempt can still commit after the rejection. `TestKnownBugAttemptFromBelowClusterVersion4CommitsAfterItsCodeWasRejected` shows it.

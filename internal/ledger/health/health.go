@@ -37,14 +37,14 @@ func CheckConsentService(status *fedfencev1.ReplicaStatus) error {
 	return err
 }
 
-// CheckReplica is CheckConsentService for a replica that must also keep ledger time and, unless it is a gateway, store models.
+// CheckReplica is CheckConsentService for a replica that must also, unless it is a gateway, keep ledger time and store models.
 func CheckReplica(status *fedfencev1.ReplicaStatus) error {
 	switch err := CheckConsentService(status); {
-	case err != nil:
+	case err != nil || protocol.IsGateway(status.GetMember().GetName()):
 		return err
 	case !status.GetClockConfirmed():
 		return errors.New("no majority confirms the clock, so rounds wait")
-	case status.GetDiskReserved() && !protocol.IsGateway(status.GetMember().GetName()):
+	case status.GetDiskReserved():
 		return errors.New("only the reserve for consent writes is free: add disk space to store models")
 	}
 	return nil

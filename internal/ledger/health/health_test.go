@@ -32,5 +32,6 @@ func TestHealthyReplicaCommitsKeepsTimeAndStoresModels(t *testing.T) {
 	}
 	gateway := newStatus("gateway-0", false)
 	gateway.DiskReserved = true
+	gateway.ClockConfirmed = false
 	require.NoError(t, CheckReplica(gateway))
 }

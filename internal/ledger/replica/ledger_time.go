@@ -17,6 +17,13 @@ func (r *Replica) CommitTime(ctx context.Context) error {
 	return r.ReadBarrier(ctx)
 }
 
+// EstimateLedgerTime returns core.Core.EstimateLedgerTime.
+func (r *Replica) EstimateLedgerTime() (timeMs int64, confirmed bool) {
+	r.lockCore()
+	defer r.mutex.Unlock()
+	return r.core.EstimateLedgerTime()
+}
+
 // GetMajorityTime returns core.Core.GetMajorityTime.
 func (r *Replica) GetMajorityTime() (timeMs int64, confirmed bool) {
 	r.lockCore()

@@ -95,29 +95,38 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 		}
 		return 0, err
 	}
-	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
-	if generation > 1 {
-		command = code.buildRotation(generation, publicKey)
-	}
-	if s.ledger.GetState().ClusterVersion >= statemachine.QuotaClusterVersion {
-		command.RegistrarRevocationCount = new(uint32(revocationCount))
-	}
-	if s.ledger.GetState().ClusterVersion >= statemachine.ArchiveClusterVersion {
-		command.CodeConditions = &fedfencev1.CodeConditions{ExpiryMs: code.getExpiryMs(), SecretGeneration: code.secretGeneration, ClosureCount: code.closureCount}
-	}
+	command := code.buildCommand(s.ledger.GetState().ClusterVersion, revocationCount, generation, publicKey)
 	record, err := s.commitAsCaller(pki.AttachIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err
 }
 
+func (c enrollmentCode) buildCommand(clusterVersion uint32, revocationCount int, generation uint32, publicKey []byte) *fedfencev1.Command {
+	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: c.patient[:], PublicKey: publicKey}}}
+	if generation > 1 {
+		command = c.buildRotation(generation, publicKey)
+	}
+	if clusterVersion >= statemachine.QuotaClusterVersion {
+		command.RegistrarRevocationCount = new(uint32(revocationCount))
+	}
+	if clusterVersion >= statemachine.ArchiveClusterVersion {
+		command.CodeConditions = &fedfencev1.CodeConditions{ExpiryMs: c.getExpiryMs(), SecretGeneration: c.secretGeneration, ClosureCount: c.closureCount}
+	}
+	return command
+}
+
 // checkCodeExpiry rejects a code only once a committed entry shows its expiry, so that the rejection is final.
 func (s enrollmentService) checkCodeExpiry(ctx context.Context, code enrollmentCode) error {
-	if s.estimateTimeMs() >= code.getExpiryMs() {
+	hasEstimatedExpiry := s.estimateTimeMs() >= code.getExpiryMs()
+	if hasEstimatedExpiry {
 		if err := s.awaitCommittedTime(ctx, code.getExpiryMs()); err != nil {
 			return err
 		}
 	}
 	if rejection := statemachine.CheckCodeExpiry(code.getExpiryMs(), s.ledger.GetState().TimeMs); rejection != nil {
 		return rpcerror.WrapRejection(rejection)
+	}
+	if hasEstimatedExpiry {
+		return rpcerror.NewUnavailable("the code has expired by this replica's clock, but no majority has confirmed that time")
 	}
 	return nil
 }

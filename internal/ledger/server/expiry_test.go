@@ -1,15 +1,17 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -38,7 +40,7 @@ func (c *testCluster) listAccesses(role pki.Role, request *fedfencev1.ListAccess
 	return callWithRetries(c, rpc.NewSecurityServiceClient(c.httpClients[pki.RoleAuditor], c.getURL(0)).ListAccesses, request).GetAccesses()
 }
 
-func TestStoppedLedgerTimeHidesNoExpiryAndNoAccess(t *testing.T) {
+func TestStoppedLedgerTimeBlocksNoReadAndHidesNoAccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.createStudy()
@@ -60,9 +62,10 @@ func TestStoppedLedgerTimeHidesNoExpiryAndNoAccess(t *testing.T) {
 	callWithRetries(c, registrar.GetAudit, newRequest(other))
 	require.NotEmpty(t, c.listAccesses(pki.RoleRegistrar, &fedfencev1.ListAccessesRequest{FromMs: time.Now().Add(time.Hour).UnixMilli()}))
 
-	_, err := registrar.GetAudit(c.ctx, newRequest(participant))
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
-	_, err = c.sendWrite(0, participant.signRevocation())
+	// A client revokes the mandates that it finds active, and these clocks may be wrong.
+	audit := callWithRetries(c, registrar.GetAudit, newRequest(participant))
+	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_ACTIVE, audit.GetMandates()[0].GetState())
+	_, err := c.sendWrite(0, participant.signRevocation())
 	require.NoError(t, err)
 }
 
@@ -70,9 +73,43 @@ func TestVersionReceiptWithoutAManifestHasAnAccessEntry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.createStudy()
-	receipts := rpc.NewReceiptServiceClient(c.httpClients[pki.RoleResearcher], c.getURL(0))
-	callWithRetries(c, receipts.GetVersionReceipt, &fedfencev1.GetVersionReceiptRequest{StudyId: 1})
-	require.NotEmpty(t, c.listAccesses(pki.RoleResearcher, &fedfencev1.ListAccessesRequest{Resource: protocol.ResourceReceipt}))
+	for role, resource := range map[pki.Role]string{pki.RoleResearcher: protocol.ResourceReceipt, pki.RoleOperator: protocol.ResourceReceipt, pki.RoleReviewer: protocol.ResourceManifest} {
+		require.Empty(t, c.listAccesses(role, &fedfencev1.ListAccessesRequest{Resource: resource}), role)
+		callWithRetries(c, rpc.NewReceiptServiceClient(c.httpClients[role], c.getURL(0)).GetVersionReceipt, &fedfencev1.GetVersionReceiptRequest{StudyId: 1})
+		require.NotEmpty(t, c.listAccesses(role, &fedfencev1.ListAccessesRequest{Resource: resource}), role)
+	}
+}
+
+func TestEveryStaffRoleRetainsTheAccessesOfEachReader(t *testing.T) {
+	logs := newAccessLogs(&node.Config{DataDirectory: t.TempDir(), AccessLogBytes: 32 << 10})
+	for _, role := range pki.ClientRoles {
+		log, reader := logs[role], string(role)+"/first"
+		require.NoError(t, log.AppendEntry(&fedfencev1.Access{Reader: reader}))
+		for range 400 {
+			require.NoError(t, log.AppendEntry(&fedfencev1.Access{Reader: string(role) + "/second", PatientId: strings.Repeat("0", 64)}))
+		}
+		require.NoError(t, log.Close())
+		numbers, err := log.ListFileNumbers()
+		require.NoError(t, err)
+		require.NotContains(t, numbers, uint64(1))
+		page, err := log.ReadPage(&fedfencev1.ListAccessesRequest{Reader: reader})
+		require.NoError(t, err)
+		require.Len(t, page.GetAccesses(), 1, role)
+	}
+}
+
+func TestKnownBugAttemptFromBelowClusterVersion4CommitsAfterItsCodeWasRejected(t *testing.T) {
+	s, patient := startSingleReplica(t)
+	key := patient.c.newPatient(protocol.Ed25519).key.PublicKey()
+	code := enrollmentCode{registrar: "registrar", patient: patient.id, expirySeconds: 1}
+	_, err := enrollmentService{s}.registerKey(t.Context(), code, 0, 2, key)
+	require.ErrorContains(t, err, "expired")
+
+	// These are the commands of a first attempt that passed the check before the expiry.
+	_, err = s.commitAsCaller(patient.c.ctx, code.buildCommand(statemachine.ArchiveClusterVersion, 0, 2, key))
+	require.ErrorContains(t, err, "expired")
+	_, err = s.commitAsCaller(patient.c.ctx, code.buildCommand(statemachine.ArchiveClusterVersion-1, 0, 2, key))
+	require.NoError(t, err, "if the attempt is now rejected, update expired-code-rejection-replaces-key.md")
 }
 
 func TestAttemptThatOutlastsItsCodeReportsTheKeyOfAnEarlierAttempt(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 // timeCommitDelay bounds the rate of the log entries that anyone can cause with reads.
@@ -20,8 +20,6 @@ const timeRefreshTimeout = 500 * time.Millisecond
 
 // maxTimeCommitCount entries, which are timeCommitDelay apart, cover the difference between the estimates of a replica and its leader.
 const maxTimeCommitCount = 2 + consent.MaxClockOffsetMs/int(timeCommitDelay/time.Millisecond)
-
-var errExpiryUnconfirmed = rpcerror.NewUnavailable("an expiry has passed by this replica's clock, but no majority has confirmed that time")
 
 // timeRefreshes lets concurrent reads share an entry that advances ledger time.
 type timeRefreshes struct{ barrier.Bounded }
@@ -60,20 +58,29 @@ func (s *server) awaitCurrentTime(ctx context.Context) error {
 
 // estimateTimeMs returns ledger time. While that is stopped, it returns this node's clock if that is later.
 func (s *server) estimateTimeMs() int64 {
-	estimateMs, isConfirmed := s.replica.GetLedgerTime()
+	estimateMs, isConfirmed := s.replica.EstimateLedgerTime()
 	if !isConfirmed {
 		return max(estimateMs, s.node.ReadClock().UnixMilli())
 	}
 	return estimateMs
 }
 
-// awaitCommittedTime returns nil once the committed time is at least timeMs, which estimateTimeMs has reached.
+// awaitCommittedTime commits entries until their time is at least timeMs, which estimateTimeMs has reached.
+// If ledger time stays stopped for timeRefreshTimeout, it returns nil without that.
 func (s *server) awaitCommittedTime(ctx context.Context, timeMs int64) error {
-	for commitCount := 0; s.ledger.GetState().TimeMs < timeMs; commitCount++ {
-		if commitCount == maxTimeCommitCount {
-			return errExpiryUnconfirmed
+	deadline := time.Now().Add(timeRefreshTimeout)
+	for commitCount := 0; s.ledger.GetState().TimeMs < timeMs && commitCount < maxTimeCommitCount; {
+		var err error
+		if _, isConfirmed := s.replica.EstimateLedgerTime(); isConfirmed {
+			commitCount++
+			err = s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime)
+		} else if time.Now().Before(deadline) {
+			// After a stall, the next probes confirm the clock again.
+			err = timeutil.Sleep(ctx, timeCommitDelay)
+		} else {
+			break
 		}
-		if err := s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -82,6 +89,8 @@ func (s *server) awaitCommittedTime(ctx context.Context, timeMs int64) error {
 
 // readMandates calls read with the committed time. That may lag, so if a mandate which the response
 // shows as active has expired meanwhile, it commits the time and reads again. No other read waits for a slow disk.
+// While ledger time is stopped, the committed time decides, as it does in the state machine. Revocations,
+// recoveries and grants begin with these reads, so an unconfirmed clock must neither fail one nor hide a mandate.
 func readMandates[Response any](ctx context.Context, s *server, read func(nowMs int64) (Response, error), listActiveExpiries func(Response) []int64) (Response, error) {
 	response, err := read(s.ledger.GetState().TimeMs)
 	if err != nil {

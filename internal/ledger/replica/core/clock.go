@@ -83,7 +83,19 @@ func (c *Core) updateClock() {
 		c.clock.floorMs, _ = c.GetLedgerTime()
 	}
 	c.clock.floorAt = c.now
-	var samples []clockSample
+	samples, quorum := c.listClockSamples()
+	for rank := range samples {
+		// Visit the median first, then its neighbors on alternating sides.
+		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
+		if countAgreeingSamples(samples, index) >= quorum {
+			c.clock.clockSample = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
+			return
+		}
+	}
+}
+
+// listClockSamples returns the valid samples in ascending order, and how many of them must agree.
+func (c *Core) listClockSamples() (samples []clockSample, quorum int) {
 	voterCount := 0
 	addSample := func(name string, sample clockSample) {
 		member := c.latestMembership.findByName(name)
@@ -101,14 +113,7 @@ func (c *Core) updateClock() {
 		}
 	}
 	slices.SortStableFunc(samples, func(a, b clockSample) int { return cmp.Compare(a.originMs, b.originMs) })
-	for rank := range samples {
-		// Visit the median first, then its neighbors on alternating sides.
-		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
-		if countAgreeingSamples(samples, index) >= c.getClockQuorum(len(samples), voterCount) {
-			c.clock.clockSample = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
-			return
-		}
-	}
+	return samples, c.getClockQuorum(len(samples), voterCount)
 }
 
 // getClockQuorum counts learners too: replicas that rejoin after losing their disks
@@ -157,6 +162,20 @@ func (c *Core) GetLedgerTime() (timeMs int64, confirmed bool) {
 	end := min(c.now, c.clock.validUntil)
 	slowTimeMs := c.clock.floorMs + max(0, (end/100*slowRatePercent).Milliseconds()-(c.clock.floorAt/100*slowRatePercent).Milliseconds())
 	return max(c.config.Ledger.GetState().TimeMs, slowTimeMs, c.clock.originMs+end.Milliseconds()), c.now < c.clock.validUntil
+}
+
+// EstimateLedgerTime is GetLedgerTime for reads. Two samples with round trips above maxClockOffset never agree, so a distant gateway,
+// or a distant follower with a wrong clock, confirms no clock itself. While its leader does, it uses the median sample. No entry gets that time.
+func (c *Core) EstimateLedgerTime() (timeMs int64, confirmed bool) {
+	if timeMs, confirmed = c.GetLedgerTime(); confirmed {
+		return timeMs, true
+	}
+	leader := c.findPeer(c.findLeader().name)
+	samples, quorum := c.listClockSamples()
+	if leader == nil || c.now-leader.lastProbeAt > clockTimeout || !leader.lastProbe.GetClockConfirmed() || len(samples) < max(quorum, 1) {
+		return timeMs, false
+	}
+	return max(timeMs, samples[(len(samples)-1)/2].originMs+c.now.Milliseconds()), true
 }
 
 // wasClockConfirmedWithin reports whether updateClock has found a majority in the last maxAge, which is below clockTimeout.

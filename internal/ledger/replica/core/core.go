@@ -305,7 +305,7 @@ func (c *Core) IsServing() bool {
 
 // GetStatus describes the replica from local state.
 func (c *Core) GetStatus() *v1.ReplicaStatus {
-	_, clockConfirmed := c.GetLedgerTime()
+	_, clockConfirmed := c.EstimateLedgerTime()
 	state := c.config.Ledger.GetState()
 	status := &v1.ReplicaStatus{
 		Member:            c.describeLocalMember(),

@@ -190,6 +190,12 @@ func (r *Replica) GetStatus() *v1.ReplicaStatus {
 	return r.process.core.GetStatus()
 }
 
+// EstimateLedgerTime returns core.Core.EstimateLedgerTime of a running replica.
+func (r *Replica) EstimateLedgerTime() (timeMs int64, confirmed bool) {
+	r.process.setTime()
+	return r.process.core.EstimateLedgerTime()
+}
+
 // HasLeaderRoundTrip returns core.Core.HasLeaderRoundTrip of a running replica.
 func (r *Replica) HasLeaderRoundTrip() bool {
 	r.process.setTime()
