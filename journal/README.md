@@ -87,6 +87,7 @@ The authors, testers and reviewers are models.
 - [overload](decisions/overload.md): The first measurements beyond the aggregators' capacity.
 - [capacity](decisions/capacity.md): Aggregators measure their CPU and link, and cohorts shrink to fit.
 - [narrow-links](decisions/narrow-links.md): Pacing of handshakes and downloads on a saturated link.
+- [saturated-link-throughput](decisions/saturated-link-throughput.md): A round that lacks link capacity recalls no devices.
 - [yielding](decisions/yielding.md): Training yields to consent writes that share its machine or link.
 
 ## Sites

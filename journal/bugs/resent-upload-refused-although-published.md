@@ -11,5 +11,6 @@
 - **The test's own cause:** With this fix alone it still failed in 7 of 40 runs on 2 cores. A lone aggregator acknowledges only once the leader has listened for 1 s, which is the whole round, and the client stops at the deadline. Its set-up now resends, and 40 of 40 runs passed.
 - **What remains:** An aggregator with no record answers `round_closed`: one that has restarted, one that has received neither the copy nor the tally, and any after the minute.
   The manifest would decide all of these, but aggregators cannot read it. That was not built.
+  Answering `unavailable` without a record was considered, and not built: every upload that is over a minute late would be sent until its retries end. It needs a final code for an unknown outcome, in all three clients.
 - **Cost:** One CRC-32C of each payload, and one map entry per update for a minute. Not measured.
-- **Test:** `internal/aggregation/round/resend_test.go`.
+- **Test:** `internal/aggregation/round/resend_test.go`. `TestKnownBugPublishedUploadGetsRoundClosedAfterItsRecordHasExpired` shows what remains.

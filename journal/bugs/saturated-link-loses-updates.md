@@ -1,6 +1,6 @@
 # On a saturated link, rounds are late and lose accepted updates
 
-- **Status:** fixed. The halved throughput remains open
+- **Status:** fixed. The throughput is [back at 0.74 of 1716145b's](../decisions/saturated-link-throughput.md), and mirrors allow at most 0.9
 - **Found by:** `link_overload.json`, whose servers and devices share 100 Mbit/s, in the [runs before the release](../measurements/release-workloads.md).
 - **Symptom:** No fault is injected, but the first versions of 4 or 5 studies lack acknowledged updates, against invariant 13. The coordinators log a loss. No revoked update was published.
 
@@ -34,7 +34,7 @@
   Subtracting the heartbeats' deviation restored 603 in both of two runs. That rests on real processes only: no unit test covers the subtraction, and the unchanged workload has not run with it on a quiet host.
   With the first fix, the tester's copies of 90 s passed at scale 0.4 on 40 Mbit/s. At scale 0.2 on 12 Mbit/s they failed, as 1716145b did.
 - **After both fixes:** Four of the eleven runs on the starved host, two with each fix, still lacked acknowledged updates (invariant 13). See [below](#the-lost-updates).
-- **Cost:** The link carries under half of 1716145b's 108,633 updates. Each update crosses it again to its mirror, which explains a part; the rest was not traced.
+- **Cost:** The link then carried under half of 1716145b's 108,633 updates. Each update crosses it again to its mirror, and [needless recalls](../decisions/saturated-link-throughput.md) explain most of the rest.
   Heartbeats that are slow for another reason can limit the cohorts while more distant devices than usual connect. A link that no heartbeat shares still depends on the earlier evidence.
 - **Test:** `TestQueueThatFillsWithinOneSampleIsCongestionIfItDelaysHeartbeats`. The workload runs in a network namespace whose loopback has `tc qdisc add dev lo root tbf rate 100mbit burst 256k latency 50ms` and an MTU of 9,000.
 
