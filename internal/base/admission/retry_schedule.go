@@ -1,11 +1,17 @@
 package admission
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 const (
 	// serviceRateWindow is the time over which the service rate is averaged.
 	serviceRateWindow = 4 * time.Second
 	minRetryDelay     = time.Second
+	// The service rate can rise, as at the end of an outage. No delay therefore exceeds
+	// baseMaxRetryDelay plus half the duration of the overload, which bounds the idle time afterwards.
+	baseMaxRetryDelay = 5 * time.Second
 	// After scheduleTimeout without a refusal, the server has more capacity than the schedule assumed.
 	scheduleTimeout = 5 * time.Second
 )
@@ -15,9 +21,11 @@ const (
 // See journal/decisions/bounded-retries.md.
 type RetrySchedule struct {
 	// servedCount requests were served since windowStartTime. servedPerSecond is the rate in the previous window.
-	servedCount                                     int
-	servedPerSecond                                 float64
-	windowStartTime, lastRefusalTime, lastRetryTime time.Time
+	servedCount     int
+	servedPerSecond float64
+	// absentCount refused clients had not yet returned at lastRefusalTime.
+	absentCount                                        float64
+	windowStartTime, firstRefusalTime, lastRefusalTime time.Time
 }
 
 // RecordService counts one request that has left the queue for service.
@@ -36,11 +44,17 @@ func (s *RetrySchedule) advanceWindow(now time.Time) {
 // times the service rate, which must exceed 1 to keep the queue full, and at least at minPerSecond.
 func (s *RetrySchedule) ScheduleRetry(now time.Time, rateFactor, minPerSecond float64) time.Duration {
 	s.advanceWindow(now)
-	if earliestTime := now.Add(minRetryDelay); s.lastRetryTime.Before(earliestTime) || now.Sub(s.lastRefusalTime) >= scheduleTimeout {
-		s.lastRetryTime = earliestTime
+	if now.Sub(s.lastRefusalTime) >= scheduleTimeout {
+		s.absentCount, s.firstRefusalTime = 0, now
 	}
 	servedPerSecond := max(s.servedPerSecond, float64(s.servedCount)/serviceRateWindow.Seconds())
-	interval := time.Duration(float64(time.Second) / max(rateFactor*servedPerSecond, minPerSecond))
-	s.lastRefusalTime, s.lastRetryTime = now, s.lastRetryTime.Add(interval)
-	return s.lastRetryTime.Sub(now)
+	retriesPerSecond := max(rateFactor*servedPerSecond, minPerSecond)
+	s.absentCount, s.lastRefusalTime = 1+max(s.absentCount-retriesPerSecond*now.Sub(s.lastRefusalTime).Seconds(), 0), now
+	delay := minRetryDelay + time.Duration(s.absentCount*float64(time.Second)/retriesPerSecond)
+	if maxDelay := baseMaxRetryDelay + now.Sub(s.firstRefusalTime)/2; delay > maxDelay {
+		// The client returns early, in place of one that is already counted.
+		s.absentCount--
+		return maxDelay - rand.N(maxDelay/2)
+	}
+	return delay
 }

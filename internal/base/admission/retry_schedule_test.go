@@ -7,22 +7,37 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRetriesFollowTheServiceRateForAnyBacklog(t *testing.T) {
-	const servedPerSecond, rateFactor = 200, 1.25
-	for _, backlogCount := range []int{1000, 200_000} {
-		var schedule RetrySchedule
-		now := time.Now()
-		for range 10 * servedPerSecond {
-			now = now.Add(time.Second / servedPerSecond)
-			schedule.RecordService(now)
+const servedPerSecond, rateFactor = 200, 1.25
+
+// runBacklog has arrivalsPerSecond clients arrive for a minute at a server without a queue. It returns the
+// number of retries in each second, until all are served. The server serves nothing in the first outageSeconds.
+func runBacklog(arrivalsPerSecond, outageSeconds int) (retryCounts []int) {
+	var schedule RetrySchedule
+	returnCounts, startTime := map[int]int{}, time.Now()
+	for second := 0; second < 60 || len(returnCounts) > 0; second++ {
+		now, count := startTime.Add(time.Duration(second)*time.Second), returnCounts[second]
+		retryCounts = append(retryCounts, count)
+		if delete(returnCounts, second); second < 60 {
+			count += arrivalsPerSecond
 		}
-		countsBySecond := map[int]int{}
-		for range backlogCount {
-			countsBySecond[int(schedule.ScheduleRetry(now, rateFactor, 25).Seconds())]++
+		for i := range count {
+			if i < servedPerSecond && second >= outageSeconds {
+				schedule.RecordService(now)
+			} else {
+				returnCounts[second+int(schedule.ScheduleRetry(now, rateFactor, 25).Seconds())]++
+			}
 		}
-		for second := 1; second < len(countsBySecond); second++ {
-			require.InDelta(t, rateFactor*servedPerSecond, countsBySecond[second], 2, "second %d", second)
+	}
+	return retryCounts
+}
+
+func TestRetriesOfABacklogFallToTheServiceRateAndLeaveLittleIdleTime(t *testing.T) {
+	for _, test := range []struct{ arrivalsPerSecond, outageSeconds int }{{400, 0}, {400, 60}, {3334, 0}, {3334, 60}} {
+		retryCounts := runBacklog(test.arrivalsPerSecond, test.outageSeconds)
+		minSeconds := test.outageSeconds + 60*test.arrivalsPerSecond/servedPerSecond
+		require.Less(t, len(retryCounts), minSeconds*5/4, "%+v", test)
+		for _, count := range retryCounts[minSeconds*3/4:] {
+			require.Less(t, count, 3*servedPerSecond, "%+v", test)
 		}
-		require.Less(t, schedule.ScheduleRetry(now.Add(scheduleTimeout), rateFactor, 25), 2*minRetryDelay, "a later overload starts a new schedule")
 	}
 }
