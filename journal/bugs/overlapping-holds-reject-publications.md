@@ -11,5 +11,5 @@
   A later deadline for the write breaks the bound on a revocation's wait. A reply that waits for the writes makes the studies publish in series.
 - **Test:** `TestHoldReportsAHeldWriteThatEndsBeforeIt`, `TestPublishFollowsTheHeldWritesThatItsHoldReported` and `TestRoundsWithOverlappingHoldsArePublishedByTheSecondAttempt` fail without the fix.
   `TestShorterHoldNeitherReportsNorAwaitsAHeldWrite` covers the other order of deadlines.
-- **Cost:** a `Publish` can wait for the end of another study's hold, and never beyond its own. If a listed write ends nothing, because it repeats an earlier one or its leader fails, the version omits that one update.
+- **Cost:** a `Publish` can wait for the end of another study's hold, and never beyond its own. If the leader fails before a listed revocation commits, the version omits that update, and may precede the revocation's retry. A [repeated write](resent-revocation-drops-update.md) is not listed.
   Only the leader's queue changes, so no log entry and no message does.

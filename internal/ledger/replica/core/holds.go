@@ -34,8 +34,10 @@ type hold struct {
 	deadline time.Duration
 	// The response waits until this many proposals are applied.
 	precedingCount uint64
-	// endingMandates are those whose held writes are released before deadline. The response lists them, and mandates lacks them.
+	// endingMandates are those whose held writes are released before deadline, and mandates lacks them.
+	// They are a follower's estimate, so the response lists only those that confirmEndings finds for endingWrites.
 	endingMandates *roaring.Bitmap
+	endingWrites   []*peerv1.Proposal
 	// deferredRequests would end the hold, and wait for those writes: a version omits an update only after the end of its mandate.
 	// They wait only for writes with an earlier deadline, and those for holds that end by then, so no wait is circular.
 	deferredRequests []leaderRequest
@@ -62,22 +64,45 @@ func (c *Core) startHold(request leaderRequest) {
 	h.deadline = c.now + time.Duration(h.TimeoutMs)*time.Millisecond
 	if index := slices.IndexFunc(l.holds.active, func(other *hold) bool { return other.StudyId == h.StudyId }); index >= 0 {
 		// A renewal keeps holding the writes of its predecessor, because the coordinator ignores its response.
-		h.endingMandates, h.deferredRequests = l.holds.active[index].endingMandates, l.holds.active[index].deferredRequests
+		previous := l.holds.active[index]
+		h.endingMandates, h.endingWrites, h.deferredRequests = previous.endingMandates, previous.endingWrites, previous.deferredRequests
 		l.holds.active = slices.Delete(l.holds.active, index, index+1)
 	} else {
-		h.endingMandates = roaring.And(l.holds.findEndingMandates(h), h.mandates)
+		h.endingMandates, h.endingWrites = l.holds.findEndingMandates(h, h.mandates)
 	}
 	h.mandates.AndNot(h.endingMandates)
 	l.holds.active, l.holds.unanswered = append(l.holds.active, h), append(l.holds.unanswered, h)
 }
 
-// findEndingMandates returns the mandates in the study of target that a held write ends before its deadline.
-func (h *holds) findEndingMandates(target *hold) *roaring.Bitmap {
-	mandates := roaring.New()
+// findEndingMandates returns the candidates in the study of target that a held write may end before its deadline, and those writes.
+func (h *holds) findEndingMandates(target *hold, candidates *roaring.Bitmap) (mandates *roaring.Bitmap, writes []*peerv1.Proposal) {
+	mandates = roaring.New()
 	for _, write := range h.writes {
 		for _, mandate := range write.request.GetProposal().EndedMandates {
-			if mandate.StudyId == target.StudyId && write.deadline < target.deadline {
+			if mandate.StudyId == target.StudyId && write.deadline < target.deadline && candidates.Contains(mandate.Index) {
 				mandates.Add(mandate.Index)
+				writes = append(writes, write.request.GetProposal())
+			}
+		}
+	}
+	return mandates, slices.Compact(writes)
+}
+
+// confirmEndings returns the endingMandates that will end. A repeated write ends none, and a grant may be rejected while it waits.
+func (h *hold) confirmEndings(state *statemachine.Ledger) *roaring.Bitmap {
+	mandates := roaring.New()
+	for _, write := range h.endingWrites {
+		for _, data := range write.Commands {
+			command := new(v1.Command)
+			requireNoError(proto.Unmarshal(data, command))
+			ended := state.FindEndedMandates(command)
+			if isRecorded, err := state.IsRecorded(command); isRecorded || err != nil || command.GetGrant() != nil {
+				continue
+			}
+			for _, mandate := range ended {
+				if mandate.StudyId == h.StudyId && h.endingMandates.Contains(mandate.Index) {
+					mandates.Add(mandate.Index)
+				}
 			}
 		}
 	}
@@ -86,7 +111,11 @@ func (h *holds) findEndingMandates(target *hold) *roaring.Bitmap {
 
 // awaitsWrites reports whether a write that the response of target has anticipated is still held.
 func (h *holds) awaitsWrites(target *hold) bool {
-	return !target.endingMandates.IsEmpty() && h.findEndingMandates(target).Intersects(target.endingMandates)
+	if target.endingMandates.IsEmpty() {
+		return false
+	}
+	_, writes := h.findEndingMandates(target, target.endingMandates)
+	return len(writes) > 0
 }
 
 func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
@@ -218,10 +247,12 @@ func (c *Core) answerHold(h *hold) {
 	timeMs, _ := c.GetLedgerTime()
 	timeMs += max(h.deadline-c.now, 0).Milliseconds()
 	c.output.Queries = append(c.output.Queries, func(state *statemachine.Ledger) func() {
-		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs)
+		// In this order, a write that is applied meanwhile is in one of the two results.
+		confirmed := h.confirmEndings(state)
+		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, roaring.Or(h.mandates, h.endingMandates), timeMs)
 		response := &v1.HoldResponse{Rejection: rejection}
 		if rejection == nil {
-			response.Uncovered = consent.MarshalBitmap(roaring.Or(uncovered, h.endingMandates))
+			response.Uncovered = consent.MarshalBitmap(roaring.Or(uncovered, confirmed))
 		}
 		return func() {
 			if c.leadership != l {

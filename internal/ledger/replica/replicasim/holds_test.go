@@ -28,9 +28,17 @@ type holdFixture struct {
 	follower *replicasim.Replica
 	patients []protocol.PatientID
 	expiryMs int64
+	scope    *v1.Scope
+	terms    *v1.Terms
 }
 
 func newHoldFixture(t *testing.T) *holdFixture {
+	f := newHoldFixtureWithoutRounds(t)
+	f.openRounds()
+	return f
+}
+
+func newHoldFixtureWithoutRounds(t *testing.T) *holdFixture {
 	f := &holdFixture{simulation: newSimulation(t, 1, 3)}
 	f.follower, f.expiryMs = f.listByRole()[1], f.GetTrueTimeMs()+5000
 	for range 4 {
@@ -43,6 +51,7 @@ func newHoldFixture(t *testing.T) *holdFixture {
 		Fields: []protocol.Field{{Name: "ecg", Columns: []string{"ecg"}}}, Texts: []protocol.Text{{Language: "en", Title: "Study", Description: "A test."}},
 	})
 	require.NoError(t, err)
+	f.scope, f.terms = scope, terms
 	for study := uint32(1); study <= 2; study++ {
 		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_CreateStudy{CreateStudy: &v1.CreateStudy{
 			Name: fmt.Sprint("study-", study), Title: "Study", Terms: terms, ParameterCount: 1,
@@ -53,15 +62,24 @@ func newHoldFixture(t *testing.T) *holdFixture {
 			StudyId: study, Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: terms.Hash,
 		}}}))
 		for i, expiryMs := range []int64{2 * f.expiryMs, 2 * f.expiryMs, 2 * f.expiryMs, f.expiryMs} {
-			f.commitCommand(f.follower, &v1.Command{Kind: &v1.Command_Grant{Grant: f.signPayload(&protocol.Grant{
-				Header: f.newHeader(i), Study: study, Scope: consent.ConvertScopeFromProto(scope), ExpiryMs: expiryMs,
-				DeviceKeys: []protocol.PublicKey{f.key.PublicKey()}, TermsHash: protocol.Hash(terms.Hash),
-			})}})
+			f.commitCommand(f.follower, f.newGrant(i, study, expiryMs, 0))
 		}
+	}
+	return f
+}
+
+func (f *holdFixture) openRounds() {
+	for study := uint32(1); study <= 2; study++ {
 		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AcquireEpoch{AcquireEpoch: &v1.AcquireEpoch{StudyId: study}}}))
 		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_OpenRound{OpenRound: &v1.OpenRound{StudyId: study, Epoch: 1, Round: 1}}}))
 	}
-	return f
+}
+
+func (f *holdFixture) newGrant(patientIndex int, study uint32, expiryMs int64, previousPosition uint64) *v1.Command {
+	return &v1.Command{Kind: &v1.Command_Grant{Grant: f.signPayload(&protocol.Grant{
+		Header: f.newHeader(patientIndex), Study: study, Scope: consent.ConvertScopeFromProto(f.scope), ExpiryMs: expiryMs, PreviousPosition: previousPosition,
+		DeviceKeys: []protocol.PublicKey{f.key.PublicKey()}, TermsHash: protocol.Hash(f.terms.Hash),
+	})}}
 }
 
 func (f *holdFixture) listHolders() (holders []*v1.ModelHolder) {
@@ -240,4 +258,23 @@ func TestShorterHoldNeitherReportsNorAwaitsAHeldWrite(t *testing.T) {
 	require.Equal(t, consent.MarshalBitmap(roaring.New()), f.callReplica(f.follower, shorter).Hold.Uncovered)
 	f.publishManifest(2, 0)
 	require.False(t, held.isAnswered())
+}
+
+// The repeated revocation ends nothing, so the version must keep its patient's update.
+func TestHoldDoesNotReportAHeldRepetition(t *testing.T) {
+	f := newHoldFixtureWithoutRounds(t)
+	revocation := &v1.Command{Kind: &v1.Command_Revocation{Revocation: f.signPayload(&protocol.Revocation{Header: f.newHeader(0), Study: protocol.AllStudies})}}
+	position := f.commitCommand(f.follower, revocation).GetPosition()
+	manifests := make(map[uint32]uint32)
+	for study := uint32(1); study <= 2; study++ {
+		manifests[study] = f.commitCommand(f.follower, f.newGrant(0, study, 2*f.expiryMs, position)).GetGranted().GetIndex()
+	}
+	f.openRounds()
+	f.RunFor(holdTimeout) // The follower applies the grants.
+	f.holdMandates(1, manifests[1])
+	isAnswered := false
+	f.follower.ProposeCommands([]*v1.Command{revocation}, func([]*v1.Result) { isAnswered = true })
+	f.RunFor(holdTimeout / 2)
+	require.False(t, isAnswered)
+	require.Empty(t, f.holdMandates(2, manifests[2], 1))
 }
