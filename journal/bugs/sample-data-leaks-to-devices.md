@@ -7,6 +7,7 @@
 - **Fix:** A new private study refuses an inferred word that one row has. Its statistics omit each value that changes the deviation by more than the rounding step, repeatedly, so two or three outliers cannot hide each other.
   The plausible range follows from the statistics, so if an omitted value would become implausible, the study is refused until the column has `ranges`. Omitting it silently would have made devices drop real measurements.
   An amendment accepts the statistics and categories that its study has.
+  The first version [gave a sparse feature the scale 1](sparse-feature-gets-scale-1.md), and [missed mostly empty columns](sparse-column-discloses-rows.md).
 - **Failed attempt:** Refusing every word that occurs once refused samples of two invented rows, one for each class. A column of two values is exempt below 20 rows.
 - **Test:** `TestPrivateStudyRefusesASampleThatDisclosesOneRow`, `TestDominantSampleRowDoesNotChangeTheInitialModel` and `TestAmendmentAcceptsTheSampleOfAnEarlierRelease`.
 - **Cost:** Some study files need `categories`, `classes` or `ranges`. This is not differential privacy: a word of two rows is sent, and the rows may be one patient's.

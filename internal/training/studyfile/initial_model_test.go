@@ -25,7 +25,7 @@ func writeClinicStudy(t *testing.T, modelKeys, lastRow string) (path, definition
 
 func TestPrivateStudyRefusesASampleThatDisclosesOneRow(t *testing.T) {
 	for lastRow, expected := range map[string]string{
-		"30,huntington,mild": `only one row has "huntington"`, "30,asthma,fatal": `only one row has "fatal"`, "740000,asthma,mild": "one row determines the deviation",
+		"30,huntington,mild": `only one row has "huntington"`, "30,asthma,fatal": `only one row has "fatal"`, "740000,asthma,mild": "single rows of sample_data determine its scale",
 	} {
 		path, _ := writeClinicStudy(t, "", lastRow)
 		_, err := loadRequest(path)
@@ -34,11 +34,13 @@ func TestPrivateStudyRefusesASampleThatDisclosesOneRow(t *testing.T) {
 }
 
 func TestDominantSampleRowDoesNotChangeTheInitialModel(t *testing.T) {
-	for modelKeys, lastRow := range map[string]string{"": "400,asthma,mild", ", ranges: {viral_load: [0, 1e6]}": "740000,asthma,mild"} {
-		typicalPath, _ := writeClinicStudy(t, modelKeys, "30,asthma,mild")
-		path, definition := writeClinicStudy(t, modelKeys, lastRow)
+	for modelKeys, viralLoads := range map[string][2]string{
+		"": {"30", "400"}, ", ranges: {viral_load: [0, 500]}": {"30", "400"}, ", ranges: {viral_load: [0, 1e6]}": {"2000", "740000"},
+	} {
+		otherPath, _ := writeClinicStudy(t, modelKeys, viralLoads[0]+",asthma,mild")
+		path, definition := writeClinicStudy(t, modelKeys, viralLoads[1]+",asthma,mild")
 		created := mustSucceed(loadRequest(path))
-		require.Equal(t, mustSucceed(loadRequest(typicalPath)).GetInitialModel(), created.GetInitialModel())
+		require.Equal(t, mustSucceed(loadRequest(otherPath)).GetInitialModel(), created.GetInitialModel())
 		amendment, err := amendStudy(t, path, definition, created)
 		require.NoError(t, err)
 		require.Equal(t, created.GetTerms().GetDocument(), amendment.GetTerms().GetDocument())

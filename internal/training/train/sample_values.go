@@ -26,6 +26,8 @@ type distinctValues struct {
 	// recurring has those of firstLines that occur again.
 	recurring map[string]bool
 	cellCount int
+	// rowCount includes the rows with a missing value.
+	rowCount int
 	// integers and numbers describe all cells, also those after the last of firstLines.
 	integers integerSummary
 	numbers  numberSummary
@@ -73,6 +75,7 @@ func collectValues(source *csvfile.Table, columns []*distinctValues) error {
 }
 
 func (v *distinctValues) addCell(cell string, line int) {
+	v.rowCount++
 	// The column may turn out to have categories, so its codes are exact here.
 	if cells.IsMissing(cell) || cells.FindValue(v.missingCodes, cell) >= 0 {
 		return
