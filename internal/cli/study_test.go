@@ -14,6 +14,24 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+func TestAmendmentOfAPrivateStudySaysWhetherPatientsMustSignAgain(t *testing.T) {
+	t.Parallel()
+	cli, _ := startRemoteCLI(t, 1)
+	writeStudy := func(replacements ...string) string {
+		return cli.writeStudy(append(replacements, "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}", "cohort_size: 10", "cohort_size: 100")...)
+	}
+	cli.requireSuccess("study", "create", writeStudy())
+	for expected, replacements := range map[string][]string{
+		"requires no new signatures.":                   {"compensation: 10", "compensation: 11"},
+		"must sign again before contributing.":          {"[dose, response]", "[dose, response, weight]"},
+		"unless the reviewer approves with --editorial": {"title: ", "title: The "},
+	} {
+		preview := cli.requireSuccess("study", "amend", writeStudy(replacements...), "--dry-run")
+		require.Contains(t, preview, expected)
+		require.NotContains(t, preview, "would stop covering")
+	}
+}
+
 func TestStudyAndModelCommands(t *testing.T) {
 	t.Parallel()
 	cli, _ := startRemoteCLI(t, 1)

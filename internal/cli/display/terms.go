@@ -242,6 +242,11 @@ func ListChanges(previous, next TermsRecord) []ChangeRecord {
 	})
 }
 
+// RequiresSignature reports whether mandates that cover previous stop covering next.
+func RequiresSignature(previous, next TermsRecord, isEditorial bool) bool {
+	return !protocol.KeepsConsent(previous.decoded, next.decoded, isEditorial)
+}
+
 func PrintChanges(writer io.Writer, changes []ChangeRecord) {
 	for _, change := range changes {
 		fmt.Fprintf(writer, "  %s (%s)\n    old: %s\n    new: %s\n", change.Key, change.Kind, change.Old, change.New)

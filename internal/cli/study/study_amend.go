@@ -33,6 +33,10 @@ type AmendmentRecord struct {
 	Applied bool `json:"applied"`
 	// Notices name keys that are ignored, and effects that Changes do not show.
 	Notices []string `json:"notices,omitempty"`
+
+	// requiresSignature follows from the terms, so it is never withheld. JSON output has it in the kinds of Changes.
+	// requiresSignatureIfEditorial is the same for an approval that marks the changes of text as editorial.
+	requiresSignature, requiresSignatureIfEditorial bool
 }
 
 func newStudyAmendCommand() *cobra.Command {
@@ -40,9 +44,9 @@ func newStudyAmendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "amend STUDY.yaml",
 		Short: "Submit new terms or a new configuration for a study",
-		Long: `Submit the changes in STUDY.yaml for review. The command first shows each change, and
-how many mandates would stop covering the study. Those patients contribute again only
-after a new grant. A change of the schedule, cohort size, learning rates, clip norm or
+		Long: `Submit the changes in STUDY.yaml for review. The command first shows each change, whether
+patients must sign again, and without privacy how many mandates would stop covering
+the study. A change of the schedule, cohort size, learning rates, clip norm or
 compensation budget ends no mandate. An open round keeps its terms and configuration.
 The model, the kind of server optimizer and whether the study is private cannot change.`,
 		Args: command.RequireArguments(1, 1),
@@ -179,6 +183,9 @@ func (a *AmendmentRecord) extractChanges(study *fedfencev1.Study, request *fedfe
 	}
 	termsChanges, configChanges := display.ListChanges(current, next), listAmendedKeys(study, request.GetTerms(), request.GetConfig())
 	*a = AmendmentRecord{StudyID: study.GetId(), Terms: next, Changes: append(termsChanges, configChanges...)}
+	if consent.IsPublic(study) {
+		a.requiresSignature, a.requiresSignatureIfEditorial = display.RequiresSignature(current, next, false), display.RequiresSignature(current, next, true)
+	}
 	if len(termsChanges) == 0 && consent.IsPublic(study) {
 		a.Terms, request.Terms = current, nil
 	}
@@ -205,6 +212,14 @@ func (a *AmendmentRecord) printText(writer io.Writer) {
 	display.PrintChanges(writer, a.Changes)
 	for _, notice := range a.Notices {
 		fmt.Fprintf(writer, "\n%s\n", notice)
+	}
+	switch {
+	case a.requiresSignatureIfEditorial:
+		fmt.Fprintln(writer, "\nEvery patient must sign again before contributing.")
+	case a.requiresSignature:
+		fmt.Fprintln(writer, "\nEvery patient must sign again before contributing, unless the reviewer approves with --editorial.")
+	default:
+		fmt.Fprintln(writer, "\nThis amendment requires no new signatures.")
 	}
 	if a.CountsWithheld {
 		fmt.Fprintf(writer, "\n%s\n", withheldCountsNotice)
