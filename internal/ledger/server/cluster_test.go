@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -47,6 +48,8 @@ type testCluster struct {
 	stopFuncs   [replicaCount]func()
 	// config is that of study 1.
 	config *fedfencev1.RoundConfig
+	// initialTerms, if set, replace newTestTerms in newStudyRequest and signGrant.
+	initialTerms *protocol.Terms
 
 	areDisksReserved [replicaCount]atomic.Bool
 }
@@ -184,10 +187,14 @@ func (c *testCluster) encodeTerms(version uint32, terms *protocol.Terms) *fedfen
 	return message
 }
 
+func (c *testCluster) encodeInitialTerms() *fedfencev1.Terms {
+	return c.encodeTerms(1, cmp.Or(c.initialTerms, newTestTerms()))
+}
+
 func (c *testCluster) newStudyRequest() *fedfencev1.CreateStudyRequest {
 	return &fedfencev1.CreateStudyRequest{
 		RequestId: newRequestID(), Name: "arrhythmia", Title: "Arrhythmia", InitialModel: c.buildModel(0),
-		Terms:  c.encodeTerms(1, newTestTerms()),
+		Terms:  c.encodeInitialTerms(),
 		Config: &fedfencev1.RoundConfig{DurationMs: 60_000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	}
 }
@@ -261,7 +268,7 @@ func (p testPatient) signPayload(payload protocol.Payload) *fedfencev1.SignedPay
 func (p testPatient) signGrant(previousPosition uint64) *fedfencev1.SignedPayload {
 	return p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: 1, PreviousPosition: previousPosition, Scope: testScope,
-		TermsHash: protocol.Hash(p.c.encodeTerms(1, newTestTerms()).GetHash()),
+		TermsHash: protocol.Hash(p.c.encodeInitialTerms().GetHash()),
 		ExpiryMs:  time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
 	})
 }

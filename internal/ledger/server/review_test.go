@@ -20,8 +20,22 @@ func (c *testCluster) listStudies(caller services) []*fedfencev1.Study {
 	return response.GetStudies()
 }
 
+// runWithAndWithoutPrivacy gives test a cluster, a copy of its initial terms, and the count that a researcher gets for one mandate.
+func runWithAndWithoutPrivacy(t *testing.T, test func(t *testing.T, c *testCluster, terms *protocol.Terms, expectedCount uint32)) {
+	t.Run("private", func(t *testing.T) { test(t, startCluster(t), newTestTerms(), 0) })
+	t.Run("without privacy", func(t *testing.T) {
+		c, terms := startCluster(t), newTestTerms()
+		c.initialTerms = newTestTerms()
+		c.initialTerms.Privacy, terms.Privacy = protocol.Privacy{}, protocol.Privacy{}
+		test(t, c, terms, 1)
+	})
+}
+
 func TestPatientsSeeOnlyApprovedTerms(t *testing.T) {
-	c := startCluster(t)
+	runWithAndWithoutPrivacy(t, checkPatientsSeeOnlyApprovedTerms)
+}
+
+func checkPatientsSeeOnlyApprovedTerms(t *testing.T, c *testCluster, terms *protocol.Terms, expectedCount uint32) {
 	owner, patient := c.connectAs(pki.RoleResearcher, 0), c.connectAs("", 1)
 	created, err := owner.CreateStudy(c.ctx, c.newStudyRequest())
 	require.NoError(t, err)
@@ -39,11 +53,10 @@ func TestPatientsSeeOnlyApprovedTerms(t *testing.T) {
 	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, created.GetStudy().GetPendingTerms().GetHash())
 	_, err = c.sendWrite(0, p.signGrant(0))
 	require.NoError(t, err)
-	terms := newTestTerms()
 	terms.Texts[0].Description = "Licensed to insurers."
 	amended, err := owner.AmendTerms(c.ctx, &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: c.encodeTerms(2, terms)})
 	require.NoError(t, err)
-	require.Equal(t, []uint32{0, 0, 0}, []uint32{amended.GetCoveringCount(), amended.GetUncoveredCount(), amended.GetEditorialUncoveredCount()}, "a private study withholds the counts")
+	require.Equal(t, []uint32{expectedCount, expectedCount, 0}, []uint32{amended.GetCoveringCount(), amended.GetUncoveredCount(), amended.GetEditorialUncoveredCount()})
 	for _, outsider := range outsiders {
 		require.NotContains(t, c.listStudies(outsider)[0].String(), "insurers")
 	}

@@ -16,6 +16,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // findModelFile returns the path of a replica's file with the given content, or "".
@@ -36,7 +37,10 @@ func (c *testCluster) getModel(index int, version *uint64) ([]byte, error) {
 }
 
 func TestCreateStudyValidatesAndIsIdempotent(t *testing.T) {
-	c := startCluster(t)
+	runWithAndWithoutPrivacy(t, checkCreateStudyValidatesAndIsIdempotent)
+}
+
+func checkCreateStudyValidatesAndIsIdempotent(t *testing.T, c *testCluster, terms *protocol.Terms, expectedCount uint32) {
 	researcher := c.connectAs(pki.RoleResearcher, 1)
 	invalidName, invalidModel := c.newStudyRequest(), c.newStudyRequest()
 	invalidName.Name, invalidModel.InitialModel = "../study", []byte("not safetensors")
@@ -56,7 +60,6 @@ func TestCreateStudyValidatesAndIsIdempotent(t *testing.T) {
 
 	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, request.GetTerms().GetHash())
 	c.addParticipant()
-	terms := newTestTerms()
 	terms.Purpose = "marketing"
 	amendment := &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: request.GetTerms()}
 	amendment.Terms.Version, amendment.Terms.Scope.Purpose = 2, terms.Purpose
@@ -69,7 +72,7 @@ func TestCreateStudyValidatesAndIsIdempotent(t *testing.T) {
 		}
 		response, err := researcher.AmendTerms(c.ctx, amendment)
 		require.NoError(t, err)
-		require.Equal(t, []uint32{expectedVersion, 0, 0}, []uint32{response.GetStudy().GetTerms().GetVersion(), response.GetCoveringCount(), response.GetUncoveredCount()}, "a private study withholds the counts")
+		require.Equal(t, []uint32{expectedVersion, expectedCount, expectedCount}, []uint32{response.GetStudy().GetTerms().GetVersion(), response.GetCoveringCount(), response.GetUncoveredCount()})
 	}
 }
 
