@@ -11,6 +11,7 @@
 - **Test:** `TestPrivateDefaultsGiveThePooledOddsRatioOfASmallCohort`, which gives 3.8 for 3.4.
 - **Cost:** More noise. In `study simulate` with five features and three outcomes, the AUC fell by 0.002 to 0.010 with 100 patients, and by 0.006 to 0.021 with 60. The loss changed by -0.030 to +0.011.
 - **Remains:** With many features and few patients, coefficients are still off, as below. The pooled fit has a bias of its own there, which was not measured. An MLP is still clipped.
+  `TestKnownBugPrivateCoefficientsOfManyFeaturesAreBiasedInASmallCohort` is the expected failure: with 60 patients, its slopes are 0.34 times the true ones for 8 features, and 0.48 times for 16.
 
 Each cell is the mean of 16 offline studies with the default budget, 35 versions, a balanced outcome and independent normal features. It has the slope relative to the true one, and the excess log loss.
 

@@ -3,10 +3,12 @@ package train
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
@@ -34,28 +36,66 @@ func TestPrivateDefaultsGiveThePooledOddsRatioOfASmallCohort(t *testing.T) {
 		pooledSlope, pooledIntercept = pooledSlope+slopeGradient/cohortSize, pooledIntercept+interceptGradient/cohortSize
 	}
 
-	definition := Definition{Architecture: "logistic", SampleData: writeFile(t, text.String()), Label: "outcome"}
+	meanSlope := 10 * trainMeanSlopes(t, text.String(), cohortSize, studyCount)[0]
+	t.Log("odds ratio", math.Exp(meanSlope), "pooled", math.Exp(pooledSlope))
+	require.InDelta(t, pooledSlope, meanSlope, math.Log(1.25))
+}
+
+// The features are independent and normal, and have equal true coefficients.
+func TestKnownBugPrivateCoefficientsOfManyFeaturesAreBiasedInASmallCohort(t *testing.T) {
+	const cohortSize, studyCount, sampleCount = 60, 2, 8
+	for _, featureCount := range []int{8, 16} {
+		trueSlope, random := 1.36/math.Sqrt(float64(featureCount)), rand.New(rand.NewPCG(1, 0))
+		var slopeRatio float64
+		for range sampleCount {
+			var text strings.Builder
+			for i := range featureCount {
+				fmt.Fprintf(&text, "x%d,", i)
+			}
+			text.WriteString("outcome\n")
+			for range cohortSize {
+				var logit float64
+				for range featureCount {
+					value := random.NormFloat64()
+					logit += trueSlope * value
+					fmt.Fprintf(&text, "%.2f,", value)
+				}
+				fmt.Fprintln(&text, random.Float64() < 1/(1+math.Exp(-logit)))
+			}
+			slopeRatio += stat.Mean(trainMeanSlopes(t, text.String(), cohortSize, studyCount), nil) / trueSlope / sampleCount
+		}
+		t.Log("features", featureCount, "ratio to the true slope", slopeRatio)
+		require.Greater(t, slopeRatio, 0.0, "the model has learned nothing")
+		require.Less(t, slopeRatio, 0.8, "if the bias is gone, update private-coefficients-too-extreme.md")
+	}
+}
+
+// trainMeanSlopes returns each feature's log odds ratio per unit, averaged over studyCount
+// studies with the private defaults. text is a CSV file with one row for each of cohortSize devices.
+func trainMeanSlopes(t *testing.T, text string, cohortSize, studyCount int) []float64 {
+	definition := Definition{Architecture: "logistic", SampleData: writeFile(t, text), Label: "outcome"}
 	spec, err := definition.AddPrivateDefaults().BuildSpec("")
 	require.NoError(t, err)
 	table, err := spec.LoadFile(definition.SampleData)
 	require.NoError(t, err)
 	_, charge, err := privacy.ComputeBudget(privacy.DefaultEpsilon, privacy.DefaultMaxContributions)
 	require.NoError(t, err)
-	plan := PrivatePlan{spec, PrivateClipNorm, charge, cohortSize, privacy.DefaultMaxContributions}
+	plan := PrivatePlan{spec, PrivateClipNorm, charge, uint32(cohortSize), privacy.DefaultMaxContributions}
 	spec.LearningRate, spec.MaxInputNorm = plan.ComputeLearningRate(), plan.ComputeMaxInputNorm()
 	var cohort []map[string]FieldValues
 	for i := range cohortSize {
 		cohort = append(cohort, readFields(spec, table.SliceRows(i, i+1)))
 	}
-	var meanSlope float64
+	slopes := make([]float64, len(spec.Features))
 	for seed := range byte(studyCount) {
 		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: PrivateClipNorm, FedAdam: plan.NewFedAdam()}, charge, seed)
 		for range privacy.DefaultMaxContributions {
 			study.publishVersion(cohort)
 		}
 		weights := study.head.Parameters[2:] // The two biases come first.
-		meanSlope += float64((weights[1]-weights[0])*10/spec.Features[0].Scale) / studyCount
+		for i, feature := range spec.Features {
+			slopes[i] += float64((weights[len(slopes)+i]-weights[i])/feature.Scale) / float64(studyCount)
+		}
 	}
-	t.Log("odds ratio", math.Exp(meanSlope), "pooled", math.Exp(pooledSlope))
-	require.InDelta(t, pooledSlope, meanSlope, math.Log(1.25))
+	return slopes
 }
