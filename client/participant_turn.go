@@ -10,7 +10,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client/internal/transport"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -142,29 +141,18 @@ func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, te
 	defer cancelAtExpiry()
 	ctx, cancelAtDeadline := context.WithDeadline(ctx, t.deadline)
 	defer cancelAtDeadline()
-	var omitsZeros bool
 	if terms.Privacy.IsPrivate() {
 		if err := t.Patient.getTrainerSlot(t.study).checkBlockingCall(); err != nil {
 			return err
 		}
-		failureCount, err := t.chargeBudget(ctx, terms.Privacy)
-		if err != nil {
+		if err := t.chargeBudget(ctx, terms.Privacy); err != nil {
 			return err
 		}
-		omitsZeros = failureCount >= maxZeroUploadCount && selection.QueryKind == "" && !t.hasExactCounts(ctx)
 	}
 
 	upload, trainingErr := t.buildUpload(ctx, selection, terms, compute)
-	// A researcher can aim a query or an overflow at chosen records, and a round at its minimum would show the missing upload.
-	if upload != nil && trainingErr != nil && omitsZeros && !errors.Is(trainingErr, tensor.ErrNonFiniteUpdate) {
-		upload, trainingErr = nil, fmt.Errorf("failed again, so no budget is spent until a turn succeeds: %w", trainingErr)
-	}
-	switch {
-	case !terms.Privacy.IsPrivate():
-	case upload == nil:
+	if upload == nil && terms.Privacy.IsPrivate() {
 		t.refundCharge(terms.Privacy)
-	case trainingErr == nil:
-		t.recordSuccess()
 	}
 	if err := t.checkCancellation(ctx); err != nil {
 		return err

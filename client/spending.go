@@ -13,9 +13,6 @@ import (
 // ErrBudgetExhausted means that another contribution would exceed the signed privacy budget.
 var ErrBudgetExhausted = errors.New("patient's privacy budget for the study is spent")
 
-// maxZeroUploadCount consecutive failures are answered with zeros. See journal/decisions/wasted-budget.md.
-const maxZeroUploadCount = 2
-
 // Spending is a device's own count of a patient's privacy budget in one study, in units of 1e-9 rho.
 type Spending struct {
 	// Spent counts every upload until the ledger shows that no version includes it.
@@ -27,8 +24,6 @@ type Spending struct {
 	// followed by /codes if a criterion has a quoted code.
 	EvaluatedGrant string `json:"evaluated_grant"`
 	IsEligible     bool   `json:"eligible"`
-	// FailureCount counts the charged turns since the latest one whose computation succeeded.
-	FailureCount uint32 `json:"failure_count,omitempty"`
 }
 
 // SpendingStore calls update on the stored Spending of a study, or on the zero
@@ -131,11 +126,10 @@ func (p *Patient) getSpending(study uint32) (spending Spending, err error) {
 
 // chargeBudget counts a contribution before any data is read for it. It follows an
 // assignment, so every earlier round has ended, and the ledger's count is final.
-// The turn counts as a failure until recordSuccess, because it may crash. failureCount excludes it.
-func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) (failureCount uint32, err error) {
+func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) error {
 	spending, err := t.Patient.getSpending(t.study)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	cluster := t.Patient.client.Cluster()
 	mayBeLost := spending.Spent > 0 && spending.Cluster != cluster.ID && !cluster.LogComplete
@@ -143,7 +137,7 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) (f
 	needsLedgerCount, recorded := mayBeLost || !privacy.AllowsContribution(spending.Spent), uint64(0)
 	if needsLedgerCount {
 		if recorded, err = t.fetchRecordedSpending(ctx); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	var refusal error
@@ -156,23 +150,11 @@ func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) (f
 		}
 		if privacy.AllowsContribution(s.Spent) {
 			s.Spent += privacy.Charge
-			s.FailureCount++
 		} else {
 			refusal = ErrBudgetExhausted
 		}
 	})
-	return spending.FailureCount, errors.Join(refusal, err)
-}
-
-// recordSuccess resets FailureCount. After a storage failure, the device only sends fewer zeros.
-func (t *turn[F]) recordSuccess() {
-	_ = t.Patient.updateSpending(t.study, func(s *Spending) { s.FailureCount = 0 })
-}
-
-// hasExactCounts reports whether the ledger says that the researcher reads exact counts, which would show a missing upload.
-func (t *turn[F]) hasExactCounts(ctx context.Context) bool {
-	study, err := t.Patient.client.GetStudy(ctx, t.study, MaxAttempts(1))
-	return err == nil && !study.GetCountsWithheld()
+	return errors.Join(refusal, err)
 }
 
 func (t *turn[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
@@ -188,10 +170,7 @@ func (t *turn[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
 
 // refundCharge undoes chargeBudget for a turn that sends nothing. After a storage failure, the ledger's count corrects it later.
 func (t *turn[F]) refundCharge(privacy protocol.Privacy) {
-	_ = t.Patient.updateSpending(t.study, func(s *Spending) {
-		s.Spent -= min(s.Spent, privacy.Charge)
-		s.FailureCount -= min(s.FailureCount, 1)
-	})
+	_ = t.Patient.updateSpending(t.study, func(s *Spending) { s.Spent -= min(s.Spent, privacy.Charge) })
 }
 
 // getEarlierGrantLimit returns an upper bound on the position of the patient's earlier grants for the study, or 0 if there is none.

@@ -58,7 +58,7 @@ type Update struct {
 // Trainer computes an update from a patient's data.
 type Trainer[F any] interface {
 	// Train must return soon after ctx ends, which happens at the deadline and
-	// at a local revocation. After an error, a private study gets zeros, but nothing from the third in a row, and any other nothing.
+	// at a local revocation. After an error, a private study gets zeros, and any other nothing.
 	Train(ctx context.Context, task *TrainingTask[F]) (Update, error)
 }
 

@@ -21,7 +21,7 @@ import (
 var errNoStudyCode = errors.New("the model is not built in, and the session has no Trainer with the study's code")
 
 // Trainer is the app's own code for the models that are not built in. It may be called from several threads, for different studies.
-// After an error or without a result, a private study gets zeros, but nothing from the third in a row, and any other nothing.
+// After an error or without a result, a private study gets zeros, and any other nothing.
 type Trainer interface {
 	// HasStudyCode reports whether this version of the app can train the study. If not, the phone spends no privacy budget on it.
 	HasStudyCode(studyID int64, purpose string) bool

@@ -24,4 +24,4 @@ A result of Flower's `to_client()` raised a `TypeError` in every round, and spen
   certain records into a branch with a misspelled name, and a device with execution windows starts a new process each time.
 - Chosen: only the checks of the interface upload nothing and cost nothing. They precede `fit`, so the model's values cannot affect them.
 
-The price is that a misspelled name spends [two contributions](wasted-budget.md#repeated-failures) on zeros, with its traceback in the log of every round.
+The price is that a misspelled name spends budget on zeros, with its traceback in the log of every round.

@@ -17,19 +17,26 @@ Never storing a negative eligibility would be simpler, but the round in which a 
 
 ## Repeated failures
 
-The noise of a version, and of its count of contributors, hides whether one patient is in it. A device that uploads nothing looks like a patient who has left, and each patient's contributions stay within the budget.
-So zeros are needed only where the researcher reads exact counts. A device asks the ledger for `counts_withheld`, before it trains, so that the read does not depend on the result.
+A device answers every failure with zeros, however many precede it. Noise hides a missing upload in a version and in its count, but not in whether the round publishes, and an aborted round costs the researcher nothing.
 
 | Option | Result |
 | --- | --- |
-| Stop checking in, with a backoff | Not built. The device would need a rule for trying again, and each try would cost a contribution. |
-| Never upload zeros | Not built. The estimate below needs some, and a single failure would take a contributor from a round at its minimum. |
-| **Upload zeros twice in a row, and then nothing until a turn succeeds** | A repaired app contributes in its next turn. A failing device occupies a place in the cohort, as in a study without privacy. |
+| Upload nothing from the third failure in a row, if counts are withheld | Built. A query or an overflow can be aimed at chosen records. |
+| The same, except after a query or a NaN | Built, and undone. An overflow also ends as an exception or a timeout, and [a tester read a value](../bugs/overflow-exception-discloses-value.md). |
+| The same, only with a [secret threshold](secret-threshold.md) | Rejected. The researcher chooses the criteria and the minimum, and a small minimum has almost no noise. See below. |
+| Train on public sample data first, and upload nothing if that fails | Not tried. It does not depend on the records, but the library has no data that an app's own code is known to accept. |
+| **Always upload zeros** | The outcome of a round does not depend on the result of training. [Failing code spends the budget](../bugs/failing-training-spends-budget.md). |
 
-The first version omitted the zeros after every kind of failure. But a round at exactly its public minimum shows an absence without noise, and an aborted round costs no budget.
-A researcher writes each query, and can steer weights until chosen records overflow, so those two failures would have answered any number of questions. They always get zeros.
+These are the shares of 10,000 rounds of one seed whose `DrawThreshold` a count reaches:
 
-The count rises with the charge and is reset after a success, so a process that crashes in every turn is counted too.
+| `min_contributors` | Without the patient | With the patient |
+| --- | --- | --- |
+| 1 | 0% of rounds, with no contributor | 100% |
+| 2 | 0%, with 2 contributors | 73% |
+| 3 | 0.06%, with 4 | 62% |
+| 5 | 0.3%, with 7 | 58% |
+
+At the default of 20, 35 versions give a guess that is right in 99.6% of cases. For eligibility, that is one question, which the patient has signed. A failure that a model causes would answer any question about the records.
 
 ## In the exchange
 

@@ -8,9 +8,6 @@ import (
 	"math/rand/v2"
 )
 
-// ErrNonFiniteUpdate is the error of encoding an update that has a NaN or an infinity.
-var ErrNonFiniteUpdate = errors.New("update contains a NaN or an infinity")
-
 const (
 	// MaxQuantized is the L2 norm, in quantization steps, of an update at the clip norm.
 	MaxQuantized = math.MaxInt16
@@ -39,7 +36,7 @@ func computeNorm(values []float32) float64 {
 func (r Rounder) quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) (payload []byte, scaleExponent uint8, err error) {
 	norm := computeNorm(values)
 	if math.IsNaN(norm) || math.IsInf(norm, 0) {
-		return nil, 0, ErrNonFiniteUpdate
+		return nil, 0, errors.New("update contains a NaN or an infinity")
 	}
 	payload = make([]byte, quantizedSize*len(values))
 	if norm == 0 {

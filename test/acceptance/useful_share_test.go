@@ -39,11 +39,6 @@ func TestPrivateStudyPausesIfItsUpdatesAreZeros(t *testing.T) {
 		})
 		for range deviceCount {
 			participant := e.newParticipant(update)
-			// Without a stored FailureCount, a device sends zeros in every round, as those of earlier releases do.
-			participant.Patient.PersistSpendingWith(func(_ string, update func(*client.Spending)) error {
-				update(new(client.Spending))
-				return nil
-			})
 			devices.Go(func() { _ = participant.Run(ctx) })
 		}
 		e.resumeStudy()

@@ -24,7 +24,6 @@ from fedfence import (
     NotPermittedError,
     Participant,
     RefusalError,
-    RepeatedFailureError,
     Scope,
     UnavailableError,
     load_model,
@@ -43,9 +42,6 @@ def run_round(participant, *, repeats_late_round=True):
                 raise
         except RefusalError as error:
             if error.code not in ("round_closed", "not_covered"):
-                raise
-        except RepeatedFailureError as error:
-            if not (repeats_late_round and isinstance(error.__cause__, TimeoutError)):
                 raise
 
     return wait_until(try_round)

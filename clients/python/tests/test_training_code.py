@@ -1,10 +1,10 @@
 import ctypes
 import json
+import math
 import sqlite3
 import threading
 import time
 from contextlib import closing, suppress
-from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -114,8 +114,7 @@ def raise_panic(*_):
     raise PanicError
 
 
-def test_failure_that_records_can_cause_gives_zeros(private_study, patient, monkeypatch):
-    monkeypatch.setattr("fedfence.contributor._MAX_ZERO_UPLOAD_COUNT", 1000)
+def test_failure_that_records_can_cause_gives_zeros(private_study, patient):
     patient.grant_consent(private_study)
     client, missing_cell = build_client(None), None
     participant = Participant(patient, private_study, lambda _: client, str)
@@ -128,6 +127,8 @@ def test_failure_that_records_can_cause_gives_zeros(private_study, patient, monk
         (lambda parameters, _: ({"other": parameters[0]}, 1, {}), InvalidDataError),
         (lambda parameters, _: ([parameters[0].reshape(2, 1)], 1, {}), InvalidDataError),
         (lambda *_: float(missing_cell), TypeError),
+        (lambda *_: math.exp(900), OverflowError),
+        (lambda *_: ([None], 1, {}), InvalidDataError),
         (raise_panic, RuntimeError),
         (StepClient().fit, type(None)),
     ]:
@@ -204,7 +205,7 @@ def test_hung_fit_costs_one_further_contribution(cluster, patient, monkeypatch):
 
 
 def run_late_round(participant):
-    with suppress(fedfence.UnavailableError, fedfence.RefusalError, fedfence.RepeatedFailureError):
+    with suppress(fedfence.UnavailableError, fedfence.RefusalError):
         participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
     return True
 
@@ -223,36 +224,3 @@ def test_trial_without_privacy_uses_the_threads_of_a_private_study(study, privat
         except sqlite3.Error as raised:
             error = raised
     assert isinstance(error, sqlite3.ProgrammingError)
-
-
-def test_repeated_failures_spend_no_budget(cluster, patient):
-    study, step = create_private_study(cluster, "1500ms"), None
-    patient.grant_consent(study)
-
-    def fit(parameters, _):
-        return [parameters[0] + step], 1, {}
-
-    def read_spending():
-        (entry,) = json.loads(Path(f"{patient.path}.spent").read_text())["studies"].values()
-        return entry
-
-    participant = build_participant(patient, study, fit)
-    with pytest.raises(fedfence.RepeatedFailureError):
-        wait_until(lambda: run_round(participant) and read_spending()["failure_count"] > 2)
-    spending = read_spending()
-    # The count is in the file, so a new participant has it.
-    with pytest.raises(fedfence.RepeatedFailureError):
-        run_round(build_participant(patient, study, fit))
-    assert read_spending() == spending
-    assert spending["spent"] == 2 * study.terms.privacy.charge
-
-    def run_next_round():
-        with suppress(fedfence.RepeatedFailureError):
-            return run_round(participant)
-
-    step = np.nan
-    assert isinstance(wait_until(run_next_round).training_error, InvalidDataError)
-    step = 0.1
-    assert wait_until(run_next_round).training_error is None
-    assert "failure_count" not in read_spending()
-    cluster.run_command("study", "pause", study.id)

@@ -4,7 +4,7 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, wait
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -20,14 +20,12 @@ from fedfence.errors import (
     MandateExpiredError,
     NoExamplesError,
     NoMandateError,
-    NonFiniteError,
     NoRecordsError,
     NotEligibleError,
     NotPermittedError,
     NotReadyError,
     RefusalError,
     RejectionError,
-    RepeatedFailureError,
     TrainerBlockedError,
     TrainingCodeError,
     UnavailableError,
@@ -52,8 +50,6 @@ RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
 POLL_SECONDS = 0.5
 # Bounds the attempts of a ledger read within a session.
 MANDATE_READ_ATTEMPT_COUNT = 4
-# This many consecutive failures are answered with zeros. See journal/decisions/wasted-budget.md.
-_MAX_ZERO_UPLOAD_COUNT = 2
 NO_MANDATE_MESSAGE = "patient has no mandate for the study that names this device, or has revoked it"
 _OTHER_CRITERIA_MESSAGE = "participant was built for other eligibility criteria: select the records and build it again"
 
@@ -278,34 +274,15 @@ class Contributor:
         if assignment.round == self._blocked_round:
             # A device loses its appointment while it is not ready.
             raise RefusalError("not_due", "the device has answered this round with zeros")
-        spending_file = self.patient.spending_file
-        failure_count = spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
+        self.patient.spending_file.charge_budget(mandate, privacy, check_cancellation=check_cancellation)
         try:
-            # A researcher can aim a query or an overflow at chosen records. A round at its minimum shows an absence.
-            is_repeated = failure_count >= _MAX_ZERO_UPLOAD_COUNT and not assignment.query_kind
-            omits_zeros = is_repeated and not self._has_exact_counts(selection)
             compute_update = read_inputs()
             if time.monotonic() >= selection.compute_training_deadline():
                 raise UnavailableError("records were read after the round's training deadline")
         except Exception:
-            spending_file.refund_charge(mandate, privacy)
+            self.patient.spending_file.refund_charge(mandate, privacy)
             raise
         zeros = Update(bytes(2 * assignment.count_clipped_values()))
-        if omits_zeros:
-            result = self._run_in_background(selection, compute_update, check_cancellation)
-            check_cancellation()
-            if isinstance(result, Update) and time.monotonic() < selection.compute_training_deadline():
-                spending_file.record_success(mandate)
-                return Contribution(self._sign_update(mandate, assignment, result), result)
-            if isinstance(result, NonFiniteError):
-                return Contribution(self._sign_update(mandate, assignment, zeros), zeros, result)
-            spending_file.refund_charge(mandate, privacy)
-            error = build_timeout_error() if isinstance(result, Update) else result
-            if isinstance(error, TrainingCodeError):
-                raise error
-            raise RepeatedFailureError(
-                f"failed again, so no budget is spent until a turn succeeds: {error!r}"
-            ) from error
         watchdog = Watchdog(
             self.patient, mandate, selection, self._sign_update(mandate, assignment, zeros), expiry_time
         )
@@ -313,8 +290,6 @@ class Contributor:
             result = self._run_in_background(selection, compute_update, check_cancellation)
             check_cancellation()
             if isinstance(result, Update):
-                if time.monotonic() < selection.compute_training_deadline():
-                    spending_file.record_success(mandate)
                 return Contribution(self._sign_update(mandate, assignment, result), result, None, watchdog)
             if not isinstance(result, TrainingCodeError):
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
@@ -325,16 +300,8 @@ class Contributor:
         watchdog.stop_process()
         # After this deadline, the watchdog may have sent its zeros.
         if time.monotonic() < selection.compute_training_deadline():
-            spending_file.refund_charge(mandate, privacy)
+            self.patient.spending_file.refund_charge(mandate, privacy)
         raise result
-
-    def _has_exact_counts(self, selection: Selection) -> bool:
-        """Return whether the ledger says that the researcher reads exact counts, which would show a missing upload."""
-        limits: dict[str, Any] = {"deadline": selection.compute_training_deadline(), "retry_budget": 1}
-        with suppress(UnavailableError, RejectionError):
-            response = self.patient.client.call_ledger("StudyService/GetStudy", {"id": self.study_id}, **limits)
-            return not response["study"].get("countsWithheld")
-        return False
 
     def _sign_update(self, mandate: Mandate, assignment: Assignment, update: Update) -> bytes:
         payload = update.payload

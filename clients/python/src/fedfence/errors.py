@@ -84,14 +84,6 @@ class TrainerBlockedError(NotReadyError):
     """A call of the training code has outlasted its own turn and the next. The device waits until it returns."""
 
 
-class NonFiniteError(InvalidDataError):
-    """A tensor or an update has a NaN or an infinity."""
-
-
-class RepeatedFailureError(FedfenceError):
-    """A private study's computation has failed again, so nothing was uploaded. `__cause__` is the failure."""
-
-
 class NoExamplesError(FedfenceError):
     """`fit` reported 0 examples."""
 

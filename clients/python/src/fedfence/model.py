@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedfence.errors import InvalidDataError, NonFiniteError, report_malformed
+from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.files import FilePath, write_file
 from fedfence.tensor_kinds import find_tied_tensors, infer_list_kinds
 
@@ -129,5 +129,5 @@ def convert_tensor(name: str, values: Any) -> NDArray[Any]:
         values = (values.double() if values.is_floating_point() else values).numpy()
     array = np.asarray(values)
     if array.dtype.kind not in "biuf" or not np.isfinite(array).all():
-        raise NonFiniteError(f"tensor {name!r} has a NaN, an infinity or a value that is not a real number")
+        raise InvalidDataError(f"tensor {name!r} has a NaN, an infinity or a value that is not a real number")
     return array

@@ -32,7 +32,6 @@ from fedfence.errors import (
     NotReadyError,
     RefusalError,
     RejectionError,
-    RepeatedFailureError,
     TrainingCodeError,
     UnavailableError,
 )
@@ -429,16 +428,15 @@ class SessionLoop:
                 return
             if isinstance(error, NotReadyError) and (contributor := self._served.contributors[mandate.position]):
                 contributor.is_ready = False
-            # A private study turns every failure that a model can cause into zeros or a RepeatedFailureError.
+            # A private study turns every failure that a model can cause into zeros, so none arrives here.
             if isinstance(error, NotReadyError | TrainingCodeError | MissingColumnError):
                 self._statuses.record_status(mandate, error, is_turn=True)
             if self._is_single_round or (is_training_error and not self._is_group):
                 raise
             if isinstance(error, TrainingCodeError):
                 self._served.resume_times[mandate.position] = math.inf
-            has_traceback = is_training_error or isinstance(error, RepeatedFailureError)
             level = logging.INFO if code in _ROUTINE_REFUSALS else logging.WARNING
-            _logger.log(level, "study %d: no update: %s", study_id, error, exc_info=has_traceback)
+            _logger.log(level, "study %d: no update: %s", study_id, error, exc_info=is_training_error)
 
     def _start_turn(self, result: CheckInResult) -> None:
         mandate, contributor = result.mandate, self._served.contributors[result.mandate.position]

@@ -1,7 +1,7 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -11,7 +11,7 @@ from fedfence.client import Client
 from fedfence.consent import Mandate, SignedPayload
 from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
 from fedfence.encoding import ID_SIZE, JsonObject, encode_base64, get_integer
-from fedfence.errors import BudgetExhaustedError, InvalidDataError, NotPermittedError, report_malformed
+from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
@@ -67,8 +67,6 @@ class _Spending:
     # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION or CLUSTER_ID/POSITION/codes.
     evaluated_grant: str = ""
     eligible: bool = False
-    # The charged turns since the latest one whose computation succeeded.
-    failure_count: int = 0
 
 
 def _parse_spending(entry: JsonObject) -> _Spending:
@@ -109,10 +107,9 @@ class SpendingFile:
             return bool(result)
         return None
 
-    def charge_budget(self, mandate: Mandate, privacy: Privacy, **limits: Any) -> int:
+    def charge_budget(self, mandate: Mandate, privacy: Privacy, **limits: Any) -> None:
         """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final.
 
-        The turn counts as a failure until record_success, because it may crash. Return the count without it.
         `limits` are those of Client.call_ledger.
         """
         cluster_id = self._client.cluster_id.hex()
@@ -129,19 +126,11 @@ class SpendingFile:
             spending.cluster_id = cluster_id
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
-            spending.failure_count += 1
-        return spending.failure_count - 1
-
-    def record_success(self, mandate: Mandate) -> None:
-        """After a storage failure, the device only sends fewer zeros."""
-        with suppress(OSError, InvalidDataError), self._update_spending(mandate) as spending:
-            spending.failure_count = 0
 
     def refund_charge(self, mandate: Mandate, privacy: Privacy) -> None:
         """Reverse charge_budget for a contribution of which nothing was sent."""
         with self._update_spending(mandate) as spending:
             spending.spent = max(spending.unrecorded, spending.spent - privacy.charge)
-            spending.failure_count = max(0, spending.failure_count - 1)
 
     def may_be_exhausted(self, mandate: Mandate, privacy: Privacy) -> bool:
         with self._update_spending(mandate) as spending:
@@ -176,9 +165,6 @@ class SpendingFile:
             studies = {other: entry for other, entry in stored.items() if other not in (key, id_key)}
             if spending != _Spending():
                 studies[key] = asdict(spending)
-                # Earlier releases refuse the key.
-                if not spending.failure_count:
-                    del studies[key]["failure_count"]
             if studies != stored:
                 write_json_file(self._path, {"format_version": FORMAT_VERSION, "studies": studies})
 

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedfence.device_messages import Assignment
-from fedfence.errors import InvalidDataError, NonFiniteError
+from fedfence.errors import InvalidDataError
 from fedfence.model import Model, Tensors, convert_tensor
 
 _Vector = NDArray[np.float64]
@@ -134,7 +134,7 @@ def _compute_norm(vector: _Vector) -> float:
     with np.errstate(over="ignore"):
         norm = math.sqrt(_sum_squares(vector))
     if not math.isfinite(norm):
-        raise NonFiniteError("update has a NaN or an infinity")
+        raise InvalidDataError("update has a NaN or an infinity")
     return norm
 
 
