@@ -36,9 +36,11 @@ func (c *Client) IssueEnrollmentCodes(
 }
 
 // CancelInvitations ends the unused first codes of up to 1,000 patients, and ignores those who are enrolled.
-// A code that IssueEnrollmentCodes returns afterwards works. It requires the registrar role and cluster version 4.
-func (c *Client) CancelInvitations(ctx context.Context, patients []protocol.PatientID, options ...CallOption) error {
-	request := &fedfencev1.CancelInvitationsRequest{RequestId: newRequestID()}
+// readPosition is that of a preceding response of IssueEnrollmentCodes. A patient whose latest cancellation follows it is ignored,
+// so a code that IssueEnrollmentCodes returns after a successful call works, even if an earlier call arrives late.
+// It requires the registrar role and cluster version 4.
+func (c *Client) CancelInvitations(ctx context.Context, patients []protocol.PatientID, readPosition uint64, options ...CallOption) error {
+	request := &fedfencev1.CancelInvitationsRequest{RequestId: newRequestID(), ReadPosition: &readPosition}
 	for _, patient := range patients {
 		request.PatientIds = append(request.PatientIds, patient[:])
 	}

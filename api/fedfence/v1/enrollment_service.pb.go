@@ -210,8 +210,10 @@ func (x *IssueEnrollmentCodesRequest) GetLifetimeMs() int64 {
 type IssueEnrollmentCodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per patient ID. That of an enrolled patient is empty.
-	Codes         []string `protobuf:"bytes,1,rep,name=codes,proto3" json:"codes,omitempty"`
-	ExpiryMs      int64    `protobuf:"varint,2,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	Codes    []string `protobuf:"bytes,1,rep,name=codes,proto3" json:"codes,omitempty"`
+	ExpiryMs int64    `protobuf:"varint,2,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// For CancelInvitationsRequest. It is at least the position of every record that was committed before the call.
+	ReadPosition  uint64 `protobuf:"varint,3,opt,name=read_position,json=readPosition,proto3" json:"read_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *IssueEnrollmentCodesResponse) GetCodes() []string {
 func (x *IssueEnrollmentCodesResponse) GetExpiryMs() int64 {
 	if x != nil {
 		return x.ExpiryMs
+	}
+	return 0
+}
+
+func (x *IssueEnrollmentCodesResponse) GetReadPosition() uint64 {
+	if x != nil {
+		return x.ReadPosition
 	}
 	return 0
 }
@@ -385,10 +394,11 @@ const file_fedfence_v1_enrollment_service_proto_rawDesc = "" +
 	"\vpatient_ids\x18\x01 \x03(\fR\n" +
 	"patientIds\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\x03R\n" +
-	"lifetimeMs\"Q\n" +
+	"lifetimeMs\"v\n" +
 	"\x1cIssueEnrollmentCodesResponse\x12\x14\n" +
 	"\x05codes\x18\x01 \x03(\tR\x05codes\x12\x1b\n" +
-	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"P\n" +
+	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12#\n" +
+	"\rread_position\x18\x03 \x01(\x04R\freadPosition\"P\n" +
 	"\x1bRedeemEnrollmentCodeRequest\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1d\n" +
 	"\n" +

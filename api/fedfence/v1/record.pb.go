@@ -1552,8 +1552,10 @@ func (*ReconcileAccounts) Descriptor() ([]byte, []int) {
 
 // CancelInvitations ends the enrollment codes that were issued for patient IDs. It ignores an ID that is enrolled.
 type CancelInvitations struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PatientIds    [][]byte               `protobuf:"bytes,1,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PatientIds [][]byte               `protobuf:"bytes,1,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	// It also ignores an ID whose latest cancellation follows this position.
+	ReadPosition  uint64 `protobuf:"varint,2,opt,name=read_position,json=readPosition,proto3" json:"read_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1595,13 @@ func (x *CancelInvitations) GetPatientIds() [][]byte {
 		return x.PatientIds
 	}
 	return nil
+}
+
+func (x *CancelInvitations) GetReadPosition() uint64 {
+	if x != nil {
+		return x.ReadPosition
+	}
+	return 0
 }
 
 // RevokeCredential makes the ledger refuse client certificates.
@@ -3240,10 +3249,11 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"registrars\x12;\n" +
 	"\rseen_versions\x18| \x03(\v2\x16.fedfence.v1.LostModelR\fseenVersions\x125\n" +
 	"\x16replaced_cluster_count\x18\x84\x02 \x01(\rR\x14replacedClusterCount\"\x13\n" +
-	"\x11ReconcileAccounts\"4\n" +
+	"\x11ReconcileAccounts\"Y\n" +
 	"\x11CancelInvitations\x12\x1f\n" +
 	"\vpatient_ids\x18\x01 \x03(\fR\n" +
-	"patientIds\"O\n" +
+	"patientIds\x12#\n" +
+	"\rread_position\x18\x02 \x01(\x04R\freadPosition\"O\n" +
 	"\x10RevokeCredential\x12#\n" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\"f\n" +

@@ -435,7 +435,10 @@ type CancelInvitationsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The ID of an enrolled patient is ignored.
-	PatientIds    [][]byte  `protobuf:"bytes,2,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	PatientIds [][]byte `protobuf:"bytes,2,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	// Required: the read_position of a preceding IssueEnrollmentCodesResponse. An ID whose latest cancellation
+	// follows it is ignored, so a delayed request does not end the codes of a later renewal.
+	ReadPosition  *uint64   `protobuf:"varint,3,opt,name=read_position,json=readPosition,proto3,oneof" json:"read_position,omitempty"`
 	Validity      *Validity `protobuf:"bytes,100,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -483,6 +486,13 @@ func (x *CancelInvitationsRequest) GetPatientIds() [][]byte {
 		return x.PatientIds
 	}
 	return nil
+}
+
+func (x *CancelInvitationsRequest) GetReadPosition() uint64 {
+	if x != nil && x.ReadPosition != nil {
+		return *x.ReadPosition
+	}
+	return 0
 }
 
 func (x *CancelInvitationsRequest) GetValidity() *Validity {
@@ -561,13 +571,15 @@ const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\"N\n" +
 	"\x19ReconcileAccountsResponse\x121\n" +
-	"\x14remaining_registrars\x18\x01 \x03(\tR\x13remainingRegistrars\"\x8d\x01\n" +
+	"\x14remaining_registrars\x18\x01 \x03(\tR\x13remainingRegistrars\"\xc9\x01\n" +
 	"\x18CancelInvitationsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1f\n" +
 	"\vpatient_ids\x18\x02 \x03(\fR\n" +
-	"patientIds\x121\n" +
-	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidity\"\x1b\n" +
+	"patientIds\x12(\n" +
+	"\rread_position\x18\x03 \x01(\x04H\x00R\freadPosition\x88\x01\x01\x121\n" +
+	"\bvalidity\x18d \x01(\v2\x15.fedfence.v1.ValidityR\bvalidityB\x10\n" +
+	"\x0e_read_position\"\x1b\n" +
 	"\x19CancelInvitationsResponse2\xee\x03\n" +
 	"\x10RegistrarService\x12Y\n" +
 	"\x0eEnrollPatients\x12\".fedfence.v1.EnrollPatientsRequest\x1a#.fedfence.v1.EnrollPatientsResponse\x12V\n" +
@@ -638,6 +650,7 @@ func file_fedfence_v1_registrar_service_proto_init() {
 	}
 	file_fedfence_v1_patient_service_proto_init()
 	file_fedfence_v1_record_proto_init()
+	file_fedfence_v1_registrar_service_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

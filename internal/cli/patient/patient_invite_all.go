@@ -41,6 +41,9 @@ cancelled, and those who have enrolled get no code.`,
 			return command.PrintResult(cmd, summary, func(writer io.Writer) {
 				fmt.Fprintf(writer, "File:\t%s\nInvited:\t%d\nAlready enrolled:\t%d\nAlready in the file:\t%d\n",
 					command.UserText(outputPath), summary.InvitedCount, summary.EnrolledCount, summary.EarlierCount)
+				if list.IsRenewal {
+					fmt.Fprintf(writer, "Earlier codes cancelled:\t%d (send every code in the file)\n", summary.CancelledCount)
+				}
 			})
 		},
 	}
@@ -73,7 +76,12 @@ func inviteList(cmd *cobra.Command, list *invitation.List, outputPath string) (s
 func newIssuer(ctx context.Context, exchange *client.Client, lifetime time.Duration, portalURL string, isRenewal bool) invitation.Issuer {
 	return func(patients []protocol.PatientID) ([]invitation.Invitation, error) {
 		if isRenewal {
-			if err := exchange.CancelInvitations(ctx, patients); err != nil {
+			// The ledger stores no code, so this call only validates the lifetime and the credential before the cancellation.
+			probe, err := exchange.IssueEnrollmentCodes(ctx, patients[:1], lifetime)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", invitation.ErrBeforeCancellation, err)
+			}
+			if err := exchange.CancelInvitations(ctx, patients, probe.GetReadPosition()); err != nil {
 				return nil, err
 			}
 		}

@@ -43,7 +43,7 @@ const (
 	RejectionCountTable    Table = '2' // serial number of a certificate -> number of its rows in RejectedCallTable
 	StudyPartTable         Table = '3' // study, part number -> Terms or Query that the study's row omits
 	ClosureTable           Table = '6' // patient -> time at which the account was closed, and the number of closures if above 1
-	CancellationTable      Table = '%' // patient -> number of cancellations of its invitation
+	CancellationTable      Table = '%' // patient -> number of cancellations of its invitation, position of the latest
 	RetirementTable        Table = '7' // study, index -> position of the approval that deferred the mandate's retirement
 	HistoryLossTable       Table = '8' // position -> HistoryLoss
 	DeviceLinkTable        Table = '+' // patient, key generation, device fingerprint -> AuditDevice

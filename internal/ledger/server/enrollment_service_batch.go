@@ -33,6 +33,7 @@ func (s enrollmentService) IssueEnrollmentCodes(
 	}
 	key := s.deriveCodeKey(code.registrar)
 	response := &fedfencev1.IssueEnrollmentCodesResponse{Codes: make([]string, len(request.GetPatientIds())), ExpiryMs: code.getExpiryMs()}
+	response.ReadPosition = s.ledger.GetState().Position
 	for i, patientID := range request.GetPatientIds() {
 		if code.patient, err = protocol.IDFromBytes(patientID); err != nil {
 			return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "patient_ids[%d]: %v", i, err)

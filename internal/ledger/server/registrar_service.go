@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
 type registrarService struct{ *server }
@@ -73,9 +74,14 @@ func (s registrarService) CancelInvitations(ctx context.Context, request *fedfen
 	if err := checkBatchCount("patient_ids", len(request.GetPatientIds())); err != nil {
 		return nil, err
 	}
+	if request.ReadPosition == nil {
+		return nil, rpcerror.RejectRequest(rpcerror.ReasonInvalidArgument, "read_position is unset, expected that of an IssueEnrollmentCodesResponse")
+	}
 	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Validity: request.GetValidity(),
-		Kind: &fedfencev1.Command_CancelInvitations{CancelInvitations: &fedfencev1.CancelInvitations{PatientIds: request.GetPatientIds()}},
+		Kind: &fedfencev1.Command_CancelInvitations{CancelInvitations: &fedfencev1.CancelInvitations{
+			PatientIds: request.GetPatientIds(), ReadPosition: request.GetReadPosition(),
+		}},
 	})
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ func (r rules) countClosures(patient protocol.PatientID) uint32 {
 	if r.ClusterVersion < ArchiveClusterVersion {
 		return 0
 	}
-	return r.store.closures[patient].count + r.store.cancellationCounts[patient]
+	return r.store.closures[patient].count + r.store.cancellations[patient].count
 }
 
 // CountClosures returns how often the patient's account was closed, or its invitation cancelled. It is 0 below ArchiveClusterVersion,

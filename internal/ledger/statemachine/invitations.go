@@ -12,6 +12,12 @@ import (
 // maxCancellationBytes suffices for 1,000 patient IDs.
 const maxCancellationBytes = 2 * maxCommandBytes
 
+// invitationCancellation has the number of cancellations of a patient's invitation, and the position of the latest.
+type invitationCancellation struct {
+	count    uint32
+	position uint64
+}
+
 func validateCancellation(cancellation *fedfencev1.CancelInvitations) error {
 	for i, patientID := range cancellation.GetPatientIds() {
 		if _, err := protocol.IDFromBytes(patientID); err != nil {
@@ -21,23 +27,29 @@ func validateCancellation(cancellation *fedfencev1.CancelInvitations) error {
 	return nil
 }
 
-// cancelInvitations skips an enrolled patient, whose code for a replacement key must stay valid.
+// cancelInvitations skips an enrolled patient, whose code for a replacement key must stay valid. It also skips one
+// with a cancellation after ReadPosition: that has ended the codes that the caller meant, and later codes are not the caller's to end.
 func (t *transaction) cancelInvitations(cancellation *fedfencev1.CancelInvitations) {
 	for _, patientID := range cancellation.GetPatientIds() {
-		if patient := protocol.PatientID(patientID); t.store.patients.getPatient(patient).getKeyGeneration() == 0 {
-			t.store.cancellationCounts[patient]++
-			t.setRow(schema.CancellationTable.NewKey().AddBytes(patientID), binary.BigEndian.AppendUint32(t.buffer[:0], t.store.cancellationCounts[patient]))
+		patient := protocol.PatientID(patientID)
+		previous := t.store.cancellations[patient]
+		if t.store.patients.getPatient(patient).getKeyGeneration() > 0 || previous.position > cancellation.GetReadPosition() {
+			continue
 		}
+		latest := invitationCancellation{count: previous.count + 1, position: t.Position}
+		t.store.cancellations[patient] = latest
+		value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(t.buffer[:0], latest.count), latest.position)
+		t.setRow(schema.CancellationTable.NewKey().AddBytes(patientID), value)
 	}
 }
 
 func (s *store) loadCancellationCounts() error {
-	s.cancellationCounts = make(map[protocol.PatientID]uint32)
+	s.cancellations = make(map[protocol.PatientID]invitationCancellation)
 	return schema.ScanPrefix(s.db, schema.CancellationTable.NewKey(), func(k schema.Key, value []byte) error {
-		if len(k) != 1+schema.PatientIDSize || len(value) != 4 {
+		if len(k) != 1+schema.PatientIDSize || len(value) != 4+8 {
 			return schema.NewMalformedRowError(schema.CancellationTable)
 		}
-		s.cancellationCounts[protocol.PatientID(k[1:])] = binary.BigEndian.Uint32(value)
+		s.cancellations[protocol.PatientID(k[1:])] = invitationCancellation{count: binary.BigEndian.Uint32(value), position: binary.BigEndian.Uint64(value[4:])}
 		return nil
 	})
 }

@@ -29,3 +29,20 @@ func TestCancellationOfAnInvitationIsStoredAndPrecedesARedemptionInFlight(t *tes
 	require.Equal(t, reasonCodeCancelled, redeemCode(0).GetReason())
 	require.Nil(t, redeemCode(1))
 }
+
+func TestCancellationIgnoresAnInvitationThatWasCancelledAfterItsReadPosition(t *testing.T) {
+	s, invited := newScript(t), protocol.NewInvitedID()
+	cancelInvitation := func(readPosition uint64) uint32 {
+		cancellation := &fedfencev1.CancelInvitations{PatientIds: [][]byte{invited[:]}, ReadPosition: readPosition}
+		require.Nil(t, s.applyAfterRestore("registrar", &fedfencev1.Command{Kind: &fedfencev1.Command_CancelInvitations{CancelInvitations: cancellation}}).GetRejection())
+		return s.ledger.CountClosures(invited)
+	}
+	firstPosition := s.ledger.GetState().Position
+	require.EqualValues(t, 1, cancelInvitation(firstPosition))
+	secondPosition := s.ledger.GetState().Position
+	require.EqualValues(t, 1, cancelInvitation(firstPosition))
+	// This reloads the ledger from its rows.
+	s.restoreLedger(&fedfencev1.Restore{LogComplete: true, Witnesses: []string{"aggregator-0"}})
+	require.EqualValues(t, 1, cancelInvitation(secondPosition-1))
+	require.EqualValues(t, 2, cancelInvitation(secondPosition))
+}

@@ -79,8 +79,8 @@ type store struct {
 	hasUnauthenticatedHashes atomic.Bool
 	// closures has each closed account.
 	closures map[protocol.PatientID]accountClosure
-	// cancellationCounts has the patients whose invitation was cancelled before they enrolled.
-	cancellationCounts map[protocol.PatientID]uint32
+	// cancellations has the patients whose invitation was cancelled before they enrolled.
+	cancellations      map[protocol.PatientID]invitationCancellation
 	removedDevices     map[patientDevice]bool
 	expiringRejections expiringRejections
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,7 +57,15 @@ func TestInvitedPatientsEnrollAndTheOthersGetNewCodes(t *testing.T) {
 	redeemCode(renewed[1])
 
 	// A renewal cancels the earlier codes, also those of an output that is not its input.
+	patients := []protocol.PatientID{{}}
+	require.NoError(t, patients[0].UnmarshalText([]byte(rows[2][idIndex])))
+	probe, err := e.Registrar.IssueEnrollmentCodes(e.Context, patients, time.Hour)
+	require.NoError(t, err)
 	latest := readCSV(t, e.saveOutput("patient", "invite-all", outputPath, "--id-column", "Mã BN"))
+	// Neither the delayed request of an earlier renewal nor a rejected renewal cancels the latest codes.
+	require.NoError(t, e.Registrar.CancelInvitations(e.Context, patients, probe.GetReadPosition()))
+	clustertest.RequireFailure(t, "lifetime_ms", e.Directory,
+		"patient", "invite-all", outputPath, "--id-column", "Mã BN", "--expires", "60d", "--output", filepath.Join(t.TempDir(), "rejected.csv"))
 	key, err := protocol.GenerateKey(protocol.Ed25519)
 	require.NoError(t, err)
 	for _, index := range []int{2, patientCount - 1} {

@@ -49,6 +49,19 @@ func TestInterruptedOutputKeepsItsWholeRows(t *testing.T) {
 	require.Regexp(t, "^00,Bình,[^\n]*\n$", strings.TrimPrefix(extended, whole))
 }
 
+func TestRenewalReportsItsCancellations(t *testing.T) {
+	list, err := ReadList(writeFile(t, "mrn,fedfence_patient_id\n01,"+protocol.NewInvitedID().String()+"\n02,\n"), "mrn")
+	require.NoError(t, err)
+	path := writeFile(t, "")
+	_, err = list.CompleteOutput(path, func([]protocol.PatientID) ([]Invitation, error) { return nil, os.ErrDeadlineExceeded }, func(int) {})
+	require.ErrorContains(t, err, "codes of 2 rows may be cancelled")
+	_, err = list.CompleteOutput(path, func([]protocol.PatientID) ([]Invitation, error) { return nil, ErrBeforeCancellation }, func(int) {})
+	require.NotContains(t, err.Error(), "cancelled")
+	summary, err := list.CompleteOutput(path, issueCodes, func(int) {})
+	require.NoError(t, err)
+	require.Equal(t, Summary{InvitedCount: 2, CancelledCount: 1}, summary)
+}
+
 func TestForeignOutputIsRefusedAndUnchanged(t *testing.T) {
 	const list = "mrn\n01\n"
 	withoutLeadingZero, err := completeText(t, "mrn\n1\n", "")
@@ -56,6 +69,7 @@ func TestForeignOutputIsRefusedAndUnchanged(t *testing.T) {
 	for output, expected := range map[string]string{list: "line 1 differs", withoutLeadingZero + "2,": `line 2 has "1"`} {
 		unchanged, err := completeText(t, list, output)
 		require.ErrorContains(t, err, expected)
+		require.ErrorContains(t, err, "cancels their unused codes")
 		require.Equal(t, output, unchanged)
 	}
 }

@@ -37,6 +37,8 @@ type List struct {
 type row struct {
 	cells   []string
 	patient protocol.PatientID
+	// hasEarlierID is set if patient is from the input.
+	hasEarlierID bool
 }
 
 // ReadList reads the CSV file at path, in which keyColumn identifies each patient. If the
@@ -147,7 +149,8 @@ func parseRow(source csvfile.Row, copiedIndexes []int, patientIndex int) (row, e
 		return parsed, nil
 	}
 	text, err := source.ReadCell(patientIndex)
-	if text != "" && parsed.patient.UnmarshalText([]byte(text)) != nil {
+	parsed.hasEarlierID = text != ""
+	if parsed.hasEarlierID && parsed.patient.UnmarshalText([]byte(text)) != nil {
 		err = fmt.Errorf("column %q is %.40q, expected 32 hexadecimal digits", patientIDColumn, text)
 	}
 	return parsed, err

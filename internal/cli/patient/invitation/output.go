@@ -33,7 +33,12 @@ type Summary struct {
 	EnrolledCount int `json:"enrolled_count"`
 	// EarlierCount rows were in the output already.
 	EarlierCount int `json:"earlier_count"`
+	// CancelledCount of the invited patients had an ID in the input, so their earlier codes are cancelled.
+	CancelledCount int `json:"cancelled_count"`
 }
+
+// ErrBeforeCancellation marks an Issuer's error after which the earlier codes of its patients are unchanged.
+var ErrBeforeCancellation = errors.New("cannot issue codes")
 
 // Issuer returns one Invitation for each of at most 1,000 patients.
 type Issuer func(patients []protocol.PatientID) ([]Invitation, error)
@@ -51,13 +56,20 @@ func (l *List) CompleteOutput(path string, issue Issuer, advance func(rowCount i
 	}
 	pending, err := l.resumeOutput(file)
 	if err != nil {
-		return summary, fmt.Errorf("%s is not an unchanged output for this list, so name another file with --output "+
-			"(if it has invitations, pass it as the input, with any new rows, so that patients keep their IDs): %w", path, err)
+		return summary, fmt.Errorf("%s is not an unchanged output for this list: %w\n"+
+			"If it has invitations, undo the change to it or to the list, and their codes stay valid. Otherwise name another file with --output.\n"+
+			"Passing it as the input, with any new rows, also keeps the patients' IDs, but cancels their unused codes, so you must send all the new ones", path, err)
 	}
 	summary.EarlierCount = len(l.rows) - len(pending)
 	advance(summary.EarlierCount)
 	for batch := range slices.Chunk(pending, batchSize) {
 		if err := appendBatch(file, batch, issue, &summary); err != nil {
+			if l.IsRenewal && !errors.Is(err, ErrBeforeCancellation) {
+				err = fmt.Errorf("%w\nThe earlier codes of %d rows may be cancelled, and they have no new ones yet", err, len(batch))
+			}
+			if l.IsRenewal && summary.EarlierCount+summary.InvitedCount > 0 {
+				err = fmt.Errorf("%w\nThe earlier codes of the rows in %s are cancelled, so send its codes", err, path)
+			}
 			return summary, fmt.Errorf("%w\nRun the same command again to continue %s", err, path)
 		}
 		advance(len(batch))
@@ -79,6 +91,8 @@ func appendBatch(file *os.File, batch []row, issue Issuer, summary *Summary) err
 		status, count := statusInvited, &summary.InvitedCount
 		if invitation.Code == "" {
 			status, count = statusEnrolled, &summary.EnrolledCount
+		} else if batch[i].hasEarlierID {
+			summary.CancelledCount++
 		}
 		*count++
 		records[i] = slices.Concat(batch[i].cells, []string{patients[i].String(), invitation.Code, invitation.Link, invitation.Expires, status})
