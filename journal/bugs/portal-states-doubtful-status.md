@@ -13,7 +13,7 @@
 | 6 | Back during a slow "Sign and join" dropped the signature silently. A study that the patient had left did not say why it could not be joined. | Neither had a message. | Both have one. |
 
 - **Tried again:** 1 to 5 and the dropped signature repeated: each assertion fails without its fix. Rejoining after "Revoke all" no longer failed, because the ledger now lists device links.
-- **What failed:** With a refresh after every navigation, one existing browser test lost a button while its page discovered a restore. The tests now switch that refresh on, as they do the periodic one.
+- **What failed:** With a refresh after every navigation, one existing browser test lost a button while its page discovered a restore. Suppressing that refresh in the tests hid [a bug of the page](refresh-loses-button-or-click.md).
 - **Remains:** A card changes to expired with the next refresh attempt, so up to 15 s late.
 - **Test:** `TestPageFollowsTheDecisionsOfAnotherBrowser` (1, 2), `TestCardDoesNotPromiseARoundAfterARaiseOfThePayAndASpentBudget` (3) and `TestPageStatesNoStatusThatTheStudyOrTheClockContradicts` (4 to 6).
 - **Cost:** One read of the audit for each change of the view, and for each focus event.

@@ -16,10 +16,6 @@ func (p *page) disablePeriodicRefresh() {
 	p.refreshState()
 }
 
-func (p *page) enableNavigationRefresh() {
-	evaluateScript[bool](p, "window.refreshesOnNavigation = true")
-}
-
 // holdAudits delays the answers to GetAudit until the returned function is called.
 func (e *exchange) holdAudits() (releaseAudits func()) {
 	ctx, cancel := context.WithCancel(e.T.Context())
@@ -30,6 +26,48 @@ func (e *exchange) holdAudits() (releaseAudits func()) {
 		portal.ServeHTTP(writer, request)
 	})
 	return cancel
+}
+
+func (p *page) performMouseActions(actions ...object) {
+	p.runCommand("/actions", object{"actions": []object{{"type": "pointer", "id": "mouse", "actions": actions}}})
+}
+
+func TestClickSurvivesARefreshThatReplacesItsButton(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		s := startTwoBrowsers(t)
+		s.pressButtons("#show-view-own")
+		s.disablePeriodicRefresh()
+		center := evaluateScript[[]int](s.page, `(() => {
+			const button = document.getElementById('revoke-all');
+			button.scrollIntoView({ block: 'center' });
+			const { x, y, width, height } = button.getBoundingClientRect();
+			addEventListener('mousedown', ({ target }) => { window.pressedButton = target; });
+			window.clickCount = 0;
+			addEventListener('click', ({ target }) => { window.clickCount += target.id === 'revoke-all'; }, true);
+			return [x + width / 2, y + height / 2].map(Math.round);
+		})()`)
+		s.performMouseActions(object{"type": "pointerMove", "x": center[0], "y": center[1]}, object{"type": "pointerDown", "button": 0})
+		s.second.joinStudy(2)
+		s.refreshUntil("#study-2", "Taking part until")
+		require.True(t, evaluateScript[bool](s.page, "pressedButton.id === 'revoke-all' && !pressedButton.isConnected"))
+		s.performMouseActions(object{"type": "pointerUp", "button": 0})
+		s.waitUntil("document.querySelector('dialog[open] #dialog-submit')")
+		require.Equal(t, 1, evaluateScript[int](s.page, "clickCount"))
+	})
+}
+
+func TestDeviceIsRemovedWhileThePageDiscoversARestore(t *testing.T) {
+	t.Parallel()
+	s := startTwoBrowsers(t)
+	e := s.exchange
+	s.disablePeriodicRefresh()
+	releaseAudits := e.holdAudits()
+	s.restoreBehindPortal(e.createBackup())
+	s.pressButtons("#show-view-devices")
+	s.waitUntil(importModule("store.js") + ".then(({ getState }) => getState().beforeRestore !== null)")
+	s.pressButtons("#remove-"+s.phone.Plain, "#dialog-submit")
+	releaseAudits()
+	s.waitForText("#status", "You removed")
 }
 
 func TestPageFollowsTheDecisionsOfAnotherBrowser(t *testing.T) {
@@ -46,7 +84,6 @@ func TestPageFollowsTheDecisionsOfAnotherBrowser(t *testing.T) {
 	s.refreshUntil("#status", "revoked from another browser")
 	s.joinStudy(1)
 	require.Zero(t, s.countElements("#dismiss-revoked"))
-	second.enableNavigationRefresh()
 	second.goBack()
 	second.waitUntil("document.getElementById('revoke-1')")
 
@@ -104,7 +141,6 @@ func TestPageStatesNoStatusThatTheStudyOrTheClockContradicts(t *testing.T) {
 
 	// A ledger that does not answer leads to a notice after a navigation, and a closed form to a message.
 	releaseAudits := s.exchange.holdAudits()
-	s.enableNavigationRefresh()
 	s.pressButtons("#show-view-history")
 	s.waitForText("#status", "may be out of date")
 	s.pressButtons("#review-1")

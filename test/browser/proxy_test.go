@@ -17,10 +17,8 @@ import (
 // commonScript sends each script error and each violation of the Content Security Policy to the proxy.
 // It defines importModule, because in Firefox a WebDriver script would import separate instances of the modules.
 // The portal's periodic refresh runs only through runPeriodicRefresh, so that a test's speed does not decide what the page knows.
-// For the same reason, its refresh after a navigation or a focus event runs only if refreshesOnNavigation is set.
 const commonScript = `window.importModule = (name) => import(new URL(name, document.querySelector('script[type=module]').src));
 window.setTimeout = new Proxy(setTimeout, { apply(target, _, parameters) {
-	if (parameters[0].name === 'refreshShownState' && !window.refreshesOnNavigation) return 0;
 	if (!(parameters[1] >= 15000 && /sleep.*\n.*startPortal/.test(new Error().stack))) return target(...parameters);
 	window.runPeriodicRefresh = parameters[0];
 } });

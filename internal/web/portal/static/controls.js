@@ -21,6 +21,18 @@ export function ignoreDoubleTaps() {
   }, true);
 }
 
+/** A refresh may render a button anew while the mouse button is down. The browser then sends no click, so this sends one to the same button. */
+export function preserveClicks() {
+  let pressed = null;
+  document.addEventListener('mousedown', ({ target }) => { pressed = target.closest('button[id]'); }, true);
+  document.addEventListener('mouseup', (event) => {
+    const released = event.target.closest('button[id]');
+    const isReplacement = pressed && !pressed.isConnected && released?.id === pressed.id && released.textContent === pressed.textContent;
+    pressed = null;
+    if (isReplacement && event.button === 0) released.dispatchEvent(new MouseEvent('click', event));
+  }, true);
+}
+
 export function createField(labelKey, control) {
   return createElement('label', { class: 'stack' }, createElement('span', {}, translateKey(labelKey)), control);
 }

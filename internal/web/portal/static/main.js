@@ -1,6 +1,6 @@
 // Starts the portal, and renders it after every change of the state.
 
-import { ignoreDoubleTaps } from './controls.js';
+import { ignoreDoubleTaps, preserveClicks } from './controls.js';
 import { observeCosigning } from './cosigning.js';
 import { resumeDeviceWrites } from './device-writes.js';
 import { closeDialog, getOpenDialog } from './dialog.js';
@@ -131,6 +131,7 @@ async function startPortal() {
     renderPage();
   }, closeDialog);
   ignoreDoubleTaps();
+  preserveClicks();
   observeCosigning(renderPage);
   observePersistence();
   openAnswerChannel();

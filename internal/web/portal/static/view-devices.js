@@ -106,7 +106,7 @@ function openServedStudies(key) {
 /** The ledger also ends the mandates that the stored audit lacks. */
 function openDeviceRemoval(key) {
   const state = getState();
-  const [name, studyIds] = [getDeviceName(state, key), listServedStudies(state, key)];
+  const [name, studyIds] = [getDeviceName(state, key), state.audit ? listServedStudies(state, key) : []];
   openDialog({
     title: translateKey('removeDeviceQuestion', { name: createUserText(name) }),
     content: [
@@ -130,19 +130,20 @@ function createDeviceItem(state, key) {
   return createElement('li', {},
     createElement('h3', { id: `device-${key}` }, createUserText(getDeviceName(state, key))),
     createElement('p', { class: 'muted' }, translateKey('deviceKeyStart', { digits: createElement('code', {}, getKeyPrefix(key)) })),
-    describeServedStudies(state, key),
+    state.audit && describeServedStudies(state, key),
     createElement('div', { class: 'row' },
       createButton(`pair-${key}`, 'link', translateKey('pairingCode'), () => openPairingCode(key), attributes),
       createButton(`remove-${key}`, 'link', translateKey('removeDevice'), () => openDeviceRemoval(key), attributes)));
 }
 
+/** A removal needs no audit, so the list stays while the page waits for that of a restored cluster. */
 export function renderDevices(state) {
   const hasDevices = listDevices(state).length > 0;
-  renderInto('devices', state.audit && [
+  renderInto('devices', (state.audit || state.beforeRestore) && [
     createElement('h2', {}, translateKey('devices')),
     createElement('div', { class: 'card stack' },
       hasDevices && createElement('ul', { class: 'items' }, listDevices(state).map(({ key }) => createDeviceItem(state, key))),
       !hasDevices && createElement('p', { class: 'muted' }, translateKey('noDevices')),
-      !state.audit.closureTimeMs && createButton('link-device', hasDevices ? '' : 'primary', translateKey('linkDevice'), () => openDeviceLink())),
+      state.audit && !state.audit.closureTimeMs && createButton('link-device', hasDevices ? '' : 'primary', translateKey('linkDevice'), () => openDeviceLink())),
   ]);
 }
