@@ -38,6 +38,7 @@ Each row adds to the one above, and is one run on cores that other work shared. 
 | Even appointments on a limited link, and calls to mirrors as evidence of a queue | | 79,086 | 501 |
 
 The changes within a row were not separated. The evidence from mirrors is meant for the first seconds: a trace showed a full queue for 2.5 s before the smoothed heartbeats revealed it.
+It was [removed again](../bugs/mirror-delay-read-as-congestion.md), after the runs on this page.
 
 ## Results
 

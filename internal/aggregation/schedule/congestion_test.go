@@ -85,28 +85,3 @@ func TestQueueThatFillsWithinOneSampleIsCongestionIfItDelaysHeartbeats(t *testin
 		require.Equal(t, test.isLimited, !m.HasLinkCapacity(10_000), "%+v", test)
 	}
 }
-
-func TestDelayOfAllCallsToPeersShowsAQueueBeforeTheHeartbeatsDo(t *testing.T) {
-	const delay = 130 * time.Millisecond
-	for name, test := range map[string]struct {
-		roundTrip  time.Duration
-		peerDelays []time.Duration
-		isLimited  bool
-	}{
-		"queue":                         {delay, []time.Duration{delay, delay, delay}, true},
-		"distant devices":               {delay, []time.Duration{0, 0, 0}, false},
-		"distant devices, paused peer":  {delay, []time.Duration{delay, delay, 0, delay}, false},
-		"distant devices, only tallies": {delay, []time.Duration{delay, delay}, false},
-		"slow peer":                     {time.Millisecond, []time.Duration{delay, delay, delay}, false},
-	} {
-		var m Meter
-		addRoundTrips(&m, time.Millisecond)
-		for range severeEngageCount {
-			for _, peerDelay := range test.peerDelays {
-				m.RecordPeerDelay(peerDelay)
-			}
-			m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: test.roundTrip, MedianRoundTrip: test.roundTrip})
-		}
-		require.Equal(t, test.isLimited, !m.HasLinkCapacity(10_000), name)
-	}
-}

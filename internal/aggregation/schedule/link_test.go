@@ -107,3 +107,27 @@ func TestOnlyALimitedLinkWithoutDebtHasSpareCapacity(t *testing.T) {
 	m.cpu.Saturated = minSaturatedTime
 	require.False(t, m.HasSpareLinkCapacity(3000))
 }
+
+// Devices check in only during half of each round, and the limit rises only while it is in use.
+func TestKnownBugLinkLimitOutlastsThreeShortRounds(t *testing.T) {
+	const congestedBytesPerSecond, roundDuration = 1_000_000, 5 * time.Second
+	var m Meter
+	addSample := func(bytesPerSecond float64, lossCount int) {
+		m.RecordSelection(int(bytesPerSecond*sampleInterval.Seconds()), 0)
+		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: 50, LossCount: lossCount})
+	}
+	for range 2 * engageCount {
+		addSample(congestedBytesPerSecond, 20)
+	}
+	var recoveryDuration time.Duration
+	for ; m.link.rate > 0 && m.link.rate < 8*congestedBytesPerSecond; recoveryDuration += sampleInterval {
+		require.LessOrEqual(t, recoveryDuration, episodeGap)
+		if recoveryDuration%roundDuration < roundDuration/2 {
+			addSample(m.link.rate, 0)
+		} else {
+			addSample(0, 0)
+		}
+	}
+	t.Log("the limit recovered in", recoveryDuration)
+	require.Greater(t, recoveryDuration, 3*roundDuration, "if it now recovers in time, update link-limit-outlasts-short-rounds.md")
+}

@@ -30,8 +30,6 @@ const (
 	// An interval above maxSaturatedInterval is a pause of the process.
 	maxSaturatedInterval = 500 * time.Millisecond
 	maxSaturatedTime     = time.Hour
-	// minPeerCallCount exceeds the calls that an aggregator without uploads makes in one interval.
-	minPeerCallCount = 3
 )
 
 // Sample is one interval of an aggregator's device traffic.
@@ -74,9 +72,6 @@ func (l *Limit) recordSlack(interval time.Duration) {
 type trafficCounts struct {
 	checkInCount, selectedCount, declinedCount  int
 	downloadBytes, transferBytes, declinedBytes int
-	// minPeerDelay is the lowest of peerCallCount arguments of RecordPeerDelay.
-	peerCallCount int
-	minPeerDelay  time.Duration
 }
 
 // Meter measures the capacity of one aggregator's CPU and link. It is safe for concurrent use.
@@ -166,15 +161,6 @@ func (m *Meter) RecordSelection(downloadBytes, updateBytes int) {
 	m.link.downloads.tokens -= float64(downloadBytes)
 }
 
-// RecordPeerDelay takes how much longer than its base round trip a small call to another aggregator took.
-func (m *Meter) RecordPeerDelay(delay time.Duration) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.peerCallCount++; m.peerCallCount == 1 || delay < m.minPeerDelay {
-		m.minPeerDelay = delay
-	}
-}
-
 // AddSample ends an interval.
 func (m *Meter) AddSample(sample Sample) {
 	m.mu.Lock()
@@ -194,10 +180,6 @@ func (m *Meter) AddSample(sample Sample) {
 	}
 	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= busyInputDelay {
 		sample.LossCount = 0 // A full listen queue drops packets too.
-	}
-	if m.peerCallCount >= minPeerCallCount {
-		// Smoothed heartbeats show a queue only after seconds. A pause of a peer delays some of its calls, and a queue all.
-		sample.HeartbeatDelay = max(sample.HeartbeatDelay, m.minPeerDelay)
 	}
 	m.link.addSample(sample, m.trafficCounts)
 	m.yield.addSample(sample.Ledger, m.link.delayedCount > 0, getCPUCost(m.selectedCount, m.transferBytes), sample.Interval)

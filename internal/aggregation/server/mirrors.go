@@ -100,9 +100,7 @@ func (e *environment) SendBatch(peer view.Peer, batch mirror.Batch, call *node.L
 			return nil, err
 		}
 	}
-	startTime := time.Now()
 	if reply, err = stream.SendBatch(batch, call, silenceTimeout); err == nil {
-		e.recordPeerDelay(peer.Name, batch, startTime)
 		e.streams.returnStream(peer.Name, stream)
 		return reply, nil
 	}
@@ -113,22 +111,6 @@ func (e *environment) SendBatch(peer view.Peer, batch mirror.Batch, call *node.L
 	}
 	e.config.Logger.Debug("batch not mirrored", "aggregator", peer.Name, "error", err)
 	return nil, err
-}
-
-// recordPeerDelay passes the queueing delay of a confirmed batch to the meter, unless the batch may need several round trips.
-func (s *server) recordPeerDelay(name string, batch mirror.Batch, startTime time.Time) {
-	// maxPayloadBytes is below TCP's initial congestion window.
-	const maxPayloadBytes = 13 << 10
-	payloadBytes, now := 0, time.Now()
-	for _, part := range batch.PayloadParts {
-		payloadBytes += len(part)
-	}
-	if payloadBytes > maxPayloadBytes {
-		return
-	}
-	if baseRoundTrip := s.links.GetLink(name, now).BaseRoundTrip; baseRoundTrip > 0 {
-		s.aggregator.GetMeter().RecordPeerDelay(now.Sub(startTime) - baseRoundTrip)
-	}
 }
 
 func (s *server) dialMirror(peer view.Peer, timeout time.Duration) (*mirror.Stream, error) {
