@@ -8,4 +8,6 @@
 - **Rejected:** ledger time itself. After a majority of clocks was years ahead, it would have expired every node's certificate for good, and the operator's access to `status` and `backup`. So the time is reduced by its lead over the confirmed clock, and nodes' certificates ignore an unconfirmed one.
 - **Test:** `TestReplicaWithASlowClockRefusesACredentialThatExpiredInLedgerTime` and `TestCertificateExpiresByTheMajoritysTimeAtANodeWithASlowClock`.
 - **Cost:** A call with a credential takes the core's mutex three more times, and once for each further message.
-- **Remains:** Aggregators check the certificates of their peers only by their own clock.
+- **Second fix:** A follower at 280 ms with a slow clock confirms no clock itself, so it still served an expired credential for up to 5 s, as another tester showed.
+  `GetMajorityTime` now uses the [median sample](distant-replica-has-no-time.md) there, also for nodes' certificates. `TestDistantReplicasEstimateLedgerTimeWithWrongClocks` covers it.
+- **Remains:** A replica beyond 500 ms has no samples, and uses its own clock and the committed time. Aggregators check the certificates of their peers only by their own clock.

@@ -63,10 +63,23 @@ func TestStoppedLedgerTimeBlocksNoReadAndHidesNoAccess(t *testing.T) {
 	require.NotEmpty(t, c.listAccesses(pki.RoleRegistrar, &fedfencev1.ListAccessesRequest{FromMs: time.Now().Add(time.Hour).UnixMilli()}))
 
 	// A client revokes the mandates that it finds active, and these clocks may be wrong.
-	audit := callWithRetries(c, registrar.GetAudit, newRequest(participant))
-	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_ACTIVE, audit.GetMandates()[0].GetState())
-	_, err := c.sendWrite(0, participant.signRevocation())
+	fetchTimeMs := func() int64 {
+		return callWithRetries(c, registrar.GetClusterInfo, new(fedfencev1.GetClusterInfoRequest)).GetCluster().GetTimeMs()
+	}
+	stoppedTimeMs := fetchTimeMs()
+	require.LessOrEqual(t, stoppedTimeMs, time.Now().UnixMilli())
+	audit, err := registrar.GetAudit(c.ctx, newRequest(participant))
 	require.NoError(t, err)
+	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_ACTIVE, audit.GetMandates()[0].GetState())
+	signature, err := participant.key.Sign(protocol.EncodeMandateRequest(c.Description.ID, participant.id, participant.key.PublicKey()))
+	require.NoError(t, err)
+	listed, err := rpc.NewDeviceServiceClient(c.httpClients[""], c.getURL(0)).ListDeviceMandates(c.ctx,
+		&fedfencev1.ListDeviceMandatesRequest{PatientId: participant.id[:], DeviceKey: participant.key.PublicKey(), Signature: signature})
+	require.NoError(t, err)
+	require.Len(t, listed.GetMandates(), 1)
+	_, err = c.sendWrite(0, participant.signRevocation())
+	require.NoError(t, err)
+	require.Equal(t, stoppedTimeMs, fetchTimeMs())
 }
 
 func TestVersionReceiptWithoutAManifestHasAnAccessEntry(t *testing.T) {

@@ -66,12 +66,13 @@ func (s *server) estimateTimeMs() int64 {
 }
 
 // awaitCommittedTime commits entries until their time is at least timeMs, which estimateTimeMs has reached.
-// If ledger time stays stopped for timeRefreshTimeout, it returns nil without that.
+// The first entry needs no confirmed estimate: the leader dates it, and a distant replica cannot tell whether ledger time runs.
+// If the estimate stays unconfirmed for timeRefreshTimeout, it returns nil without reaching timeMs.
 func (s *server) awaitCommittedTime(ctx context.Context, timeMs int64) error {
 	deadline := time.Now().Add(timeRefreshTimeout)
 	for commitCount := 0; s.ledger.GetState().TimeMs < timeMs && commitCount < maxTimeCommitCount; {
 		var err error
-		if _, isConfirmed := s.replica.EstimateLedgerTime(); isConfirmed {
+		if _, isConfirmed := s.replica.EstimateLedgerTime(); isConfirmed || commitCount == 0 {
 			commitCount++
 			err = s.timeCommits.AwaitBarrier(ctx, 0, s.commitTime)
 		} else if time.Now().Before(deadline) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestReportedTimeNeverDecreasesAcrossReplicasAndRestarts(t *testing.T) {
@@ -57,6 +61,47 @@ func checkTimeNeverDecreases(t *testing.T, fetchTimeMs func(c *testCluster, inde
 	for index := range replicaCount {
 		readTime(index)
 	}
+}
+
+// Beyond node.MaxRoundTrip, a follower has no samples of the other clocks.
+func TestFollowerWithoutAConfirmedEstimateShowsAnExpiry(t *testing.T) {
+	t.Parallel()
+	const distantIndex = 2
+	c := startCluster(t)
+	c.createStudy()
+	patient := c.newPatient(protocol.Ed25519)
+	c.enrollPatients(patient)
+	for _, stopNode := range c.stopFuncs {
+		stopNode()
+	}
+	link := slowlink.New(node.MaxRoundTrip+60*time.Millisecond, 1e6)
+	for index := range replicaCount {
+		config := c.LoadNode(t, c.Ledgers[index].Name)
+		for peerIndex, peer := range c.Ledgers {
+			if (index == distantIndex) != (peerIndex == distantIndex) {
+				listener, err := net.Listen("tcp", "127.0.0.1:0")
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, listener.Close()) })
+				go link.ServeProxy(listener, peer.Address)
+				config.Routes[peer.Address] = listener.Addr().String()
+			}
+		}
+		c.startNode(index, config)
+	}
+	c.waitUntilServing(distantIndex)
+	var expiryTime time.Time
+	c.waitUntil(func() bool {
+		expiryTime = time.Now().Add(2 * time.Second)
+		_, err := c.sendWrite(0, patient.signPayload(&protocol.Grant{
+			Header: patient.newHeader(), Study: 1, Scope: testScope, TermsHash: protocol.Hash(c.encodeInitialTerms().GetHash()),
+			ExpiryMs: expiryTime.UnixMilli(), DeviceKeys: []protocol.PublicKey{patient.key.PublicKey()},
+		}))
+		return err == nil
+	})
+	time.Sleep(time.Until(expiryTime))
+	audit := callWithRetries(c, c.connectAs(pki.RoleAuditor, distantIndex).GetAudit,
+		&fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: patient.id[:]}})
+	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_EXPIRED, audit.GetMandates()[0].GetState())
 }
 
 func TestReadsDoNotWaitForSlowTimeCommit(t *testing.T) {

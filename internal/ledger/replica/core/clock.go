@@ -170,12 +170,18 @@ func (c *Core) EstimateLedgerTime() (timeMs int64, confirmed bool) {
 	if timeMs, confirmed = c.GetLedgerTime(); confirmed {
 		return timeMs, true
 	}
+	medianMs, confirmed := c.getMedianTime()
+	return max(timeMs, medianMs), confirmed
+}
+
+// getMedianTime returns the time of the median sample while the leader confirms a clock, and otherwise 0.
+func (c *Core) getMedianTime() (timeMs int64, confirmed bool) {
 	leader := c.findPeer(c.findLeader().name)
 	samples, quorum := c.listClockSamples()
 	if leader == nil || c.now-leader.lastProbeAt > clockTimeout || !leader.lastProbe.GetClockConfirmed() || len(samples) < max(quorum, 1) {
-		return timeMs, false
+		return 0, false
 	}
-	return max(timeMs, samples[(len(samples)-1)/2].originMs+c.now.Milliseconds()), true
+	return samples[(len(samples)-1)/2].originMs + c.now.Milliseconds(), true
 }
 
 // wasClockConfirmedWithin reports whether updateClock has found a majority in the last maxAge, which is below clockTimeout.
@@ -193,8 +199,13 @@ func (c *Core) getTimeAheadMs() int64 {
 }
 
 // GetMajorityTime is GetLedgerTime, less the amount by which wrong clocks have left it ahead of the confirmed clock.
+// A replica that confirms no clock itself uses the median sample, as in EstimateLedgerTime.
 func (c *Core) GetMajorityTime() (timeMs int64, confirmed bool) {
-	timeMs, confirmed = c.GetLedgerTime()
+	if timeMs, confirmed = c.GetLedgerTime(); !confirmed {
+		if medianMs, hasMedian := c.getMedianTime(); hasMedian {
+			return medianMs, true
+		}
+	}
 	return timeMs - c.getTimeAheadMs(), confirmed
 }
 

@@ -196,6 +196,12 @@ func (r *Replica) EstimateLedgerTime() (timeMs int64, confirmed bool) {
 	return r.process.core.EstimateLedgerTime()
 }
 
+// GetMajorityTime returns core.Core.GetMajorityTime of a running replica.
+func (r *Replica) GetMajorityTime() (timeMs int64, confirmed bool) {
+	r.process.setTime()
+	return r.process.core.GetMajorityTime()
+}
+
 // HasLeaderRoundTrip returns core.Core.HasLeaderRoundTrip of a running replica.
 func (r *Replica) HasLeaderRoundTrip() bool {
 	r.process.setTime()

@@ -27,12 +27,17 @@ func TestDistantReplicasEstimateLedgerTimeWithWrongClocks(t *testing.T) {
 				timeMs, isConfirmed := replica.EstimateLedgerTime()
 				require.True(t, isConfirmed && replica.GetStatus().GetClockConfirmed(), replica.Name)
 				require.InDelta(t, s.GetTrueTimeMs(), timeMs, consent.MaxClockOffsetMs, replica.Name)
+				timeMs, isConfirmed = replica.GetMajorityTime()
+				require.True(t, isConfirmed, replica.Name)
+				require.InDelta(t, s.GetTrueTimeMs(), timeMs, consent.MaxClockOffsetMs, replica.Name)
 			}
 
 			// No two clocks agree.
 			leader.ClockOffset = 2 * time.Second
 			s.RunFor(15 * time.Second)
 			require.False(t, follower.GetStatus().GetClockConfirmed() || gateway.GetStatus().GetClockConfirmed())
+			_, isConfirmed := follower.GetMajorityTime()
+			require.False(t, isConfirmed)
 			leader.ClockOffset, follower.ClockOffset, gateway.ClockOffset, s.Network.NodeDelays = 0, 0, 0, nil
 		})
 	}
