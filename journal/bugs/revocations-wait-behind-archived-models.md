@@ -40,6 +40,7 @@
 
   Four such pairs at once overloaded the cores, and missed their expectations in both builds. With uploads of 4 s, the new build's slowest revocation then took 2.1 s.
 - **Wrong guesses:** A limit of three uploads seemed enough for a storm, but made every round late. The first version never uploaded some initial models, because staging canceled the transfer to the leader once two followers had the file.
+- **Later finds:** The wait [aborted a round](upload-wait-aborts-round.md), a [leader without the candidate](leader-without-candidate-delays-rounds.md) delayed every round, a [slow store did not attach again](slow-store-never-reattaches.md), and [orphaned candidates stay](orphaned-candidates-stay-in-archive.md).
 - **Test:** `TestRevocationDoesNotWaitBehindTheUploadOfAPublishedModel` and `...OfAnInitialModel`, `TestRejectedCandidatesAreUnreadableAndDoNotStarveTheirRound`, `TestNewLeaderUploadsTheCandidateAgain`,
   `TestPublicationDoesNotWaitForAnArchiveThatStoresNothing`, `TestUploadIsSkippedOnlyIfItOutlastsAHoldAndARevocationIsExpected`, `TestRoundStopsWaitingForAStalledUpload` and `TestCandidateIsReadableOnlyThroughItsReference`. `TestKnownBugFourthCandidateOfARoundDetachesTheArchive` shows the remainder.
 - **Cost:** A slow store now slows the rounds of large studies, where it used to be detached. A large publication takes one more call to the leader, and one more request to the store.

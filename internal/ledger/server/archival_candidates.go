@@ -33,11 +33,14 @@ func (s *server) isPublicationPending(ctx context.Context, publish *fedfencev1.P
 	if err != nil || study.GetLastRound().GetQuery() != nil || !s.archiver.NeedsCandidateUpload(modelstore.GetModelSize(study)) {
 		return false
 	}
-	manifest, err := consent.ParseBitmap(publish.GetManifest())
-	if err != nil {
+	if timeMs, _ := s.replica.GetLedgerTime(); timeMs >= archiving.GetCandidateDeadlineMs(study) {
 		return false
 	}
-	// A publication that the ledger will reject needs no upload.
+	// A publication that the ledger will reject must not wait, because its coordinator needs the time for the next attempt.
+	manifest, err := consent.ParseBitmap(publish.GetManifest())
+	if err != nil || s.ledger.CheckModelHolders(publish.GetModelHolders()) != nil {
+		return false
+	}
 	if uncovered, rejection := s.ledger.FindUncovered(study.GetId(), publish.GetEpoch(), publish.GetRound(), manifest, 0); rejection != nil || !uncovered.IsEmpty() {
 		return false
 	}
@@ -50,7 +53,7 @@ func (s *server) isPublicationPending(ctx context.Context, publish *fedfencev1.P
 }
 
 func (s *server) awaitInitialModelUpload(ctx context.Context, create *fedfencev1.CreateStudy, sizeBytes int) {
-	request := &fedfencev1.UploadCandidateRequest{StudyName: create.GetName(), ModelHash: create.GetModelHash()}
+	request := &fedfencev1.UploadCandidateRequest{StudyName: create.GetName(), ModelHash: create.GetModelHash(), SizeBytes: int64(sizeBytes)}
 	for isPending := s.archiver.NeedsCandidateUpload(sizeBytes); isPending && ctx.Err() == nil; {
 		isPending = s.pollCandidateUpload(ctx, request)
 	}

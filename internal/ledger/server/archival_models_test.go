@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,10 @@ func (c *testCluster) createLargeStudy() { c.createStudyWithModel(c.buildLargeMo
 func (c *testCluster) createStudyWithModel(model []byte) {
 	request := c.newStudyRequest()
 	request.InitialModel = model
+	c.createApprovedStudy(request)
+}
+
+func (c *testCluster) createApprovedStudy(request *fedfencev1.CreateStudyRequest) {
 	study := callWithRetries(c, c.connectAs(pki.RoleResearcher, 0).CreateStudy, request).GetStudy()
 	c.config = study.GetConfig()
 	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, study.GetPendingTerms().GetHash())
@@ -72,6 +77,15 @@ func (c *archivedCluster) requireArchivedModel(expected []byte) {
 	actual, err := c.reader.ReadModel(c.ctx, sha256.Sum256(expected))
 	require.NoError(c.t, err)
 	require.Equal(c.t, expected, actual)
+}
+
+func (c *archivedCluster) countCandidates() (candidateCount int) {
+	c.bucket.AccessObjects(func(objects map[string][]byte) {
+		for name := range objects {
+			candidateCount += strings.Count(name, "candidates/")
+		}
+	})
+	return candidateCount
 }
 
 func (c *archivedCluster) revokeWithinTimeout(patient testPatient) {
@@ -161,6 +175,61 @@ func TestNewLeaderUploadsTheCandidateAgain(t *testing.T) {
 	c.requireArchivedModel(model)
 }
 
+func TestPublicationStopsWaitingOnceItsHoldersAreNoMajority(t *testing.T) {
+	c := startClusterWithArchive(t, time.Hour, (*testCluster).createLargeStudy)
+	c.openRound()
+	_, release := c.blockLargeUploads()
+	model, leaderIndex := c.buildLargeModel(1), c.findLeaderIndex()
+	holderIndex := (leaderIndex + 1) % replicaCount
+	publication := c.stagePublication(model, roaring.BitmapOf(0), leaderIndex, holderIndex)
+	require.True(t, c.pollCommit(leaderIndex, publication).GetIsPending())
+	c.restartNodes(holderIndex)
+	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE, c.pollCommit(holderIndex, publication).GetRejection().GetReason())
+
+	publication = c.stagePublication(model, roaring.BitmapOf(0), 0, 1, 2)
+	release()
+	require.Nil(t, c.awaitCommit(leaderIndex, publication).GetRejection())
+	c.requireArchivedModel(model)
+}
+
+// The leader has had no request for the round, as after an election or a slow collection.
+func TestPublicationDoesNotWaitInTheSecondHalfOfItsWindow(t *testing.T) {
+	c := startClusterWithArchive(t, logarchive.DetachTimeout, func(c *testCluster) {
+		request := c.newStudyRequest()
+		request.InitialModel, request.Config.DurationMs = c.buildLargeModel(0), 1000
+		c.createApprovedStudy(request)
+	})
+	c.openRound()
+	c.blockLargeUploads()
+	publication := c.stagePublication(c.buildLargeModel(1), roaring.BitmapOf(0), 0, 1, 2)
+	time.Sleep(17 * time.Second)
+	require.NotZero(t, c.pollCommit(0, publication).GetPosition())
+}
+
+func TestKnownBugNewLeaderKeepsTheOrphanedCandidateOfItsPredecessor(t *testing.T) {
+	c := startClusterWithArchive(t, time.Hour, (*testCluster).createLargeStudy)
+	c.openRound()
+	model, leaderIndex := c.buildLargeModel(1), c.findLeaderIndex()
+	_, release := c.blockLargeUploads()
+	publication := c.stagePublication(model, roaring.BitmapOf(0), 0, 1, 2)
+	require.True(t, c.pollCommit(leaderIndex, publication).GetIsPending())
+	release()
+	c.waitUntil(func() bool { return c.countCandidates() == 1 })
+	// The bucket refuses only the stopping leader's deletion, which a crash would omit.
+	var deletionCount atomic.Int32
+	c.bucket.SetInterceptor(func(request *http.Request) int {
+		if request.Method == http.MethodDelete && strings.Contains(request.URL.Path, "candidates/") && deletionCount.Add(1) == 1 {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	c.stopFuncs[leaderIndex]()
+	c.waitUntil(func() bool { return deletionCount.Load() > 0 })
+	require.Nil(t, c.awaitCommit((leaderIndex+1)%replicaCount, publication).GetRejection())
+	c.requireArchivedModel(model)
+	require.Equal(t, 2, c.countCandidates(), "if the orphan is now deleted, update orphaned-candidates-stay-in-archive.md")
+}
+
 func TestPublicationDoesNotWaitForAnArchiveThatStoresNothing(t *testing.T) {
 	c := startClusterWithArchive(t, logarchive.DetachTimeout, (*testCluster).createLargeStudy)
 	c.openRound()
@@ -184,4 +253,14 @@ func TestKnownBugFourthCandidateOfARoundDetachesTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, end.Position, position)
 	require.False(t, c.getArchiveStatus().GetState().GetAttached())
+}
+
+func TestKnownBugModelThatTheLeaderLacksIsUploadedAfterItsCommit(t *testing.T) {
+	c := startClusterWithArchive(t, time.Hour, (*testCluster).createLargeStudy)
+	c.openRound()
+	model, leaderIndex := c.buildLargeModel(1), c.findLeaderIndex()
+	publication := c.stagePublication(model, roaring.BitmapOf(0), (leaderIndex+1)%replicaCount, (leaderIndex+2)%replicaCount)
+	require.Nil(t, c.awaitCommit(leaderIndex, publication).GetRejection())
+	c.requireArchivedModel(model)
+	require.Zero(t, c.countCandidates(), "if the leader now fetches the candidate, update leader-without-candidate-delays-rounds.md")
 }

@@ -75,6 +75,13 @@ func (r rules) checkModelHolders(holders []*fedfencev1.ModelHolder) *fedfencev1.
 	return nil
 }
 
+// CheckModelHolders returns the rejection that a command with holders would get for them now, or nil.
+func (l *Ledger) CheckModelHolders(holders []*fedfencev1.ModelHolder) *fedfencev1.Rejection {
+	r := l.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	return r.checkModelHolders(holders)
+}
+
 // FindUncovered returns the mandates of manifest that do not cover the round at
 // timeMs, or a rejection if epoch is stale or the round is not open.
 func (l *Ledger) FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *fedfencev1.Rejection) {

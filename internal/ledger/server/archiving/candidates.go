@@ -4,6 +4,7 @@ package archiving
 // the commit writes only a reference. Nothing depends on that upload: without it, writeModel stores the whole model.
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -21,14 +22,14 @@ const (
 	// CandidatePollDuration bounds a call of UploadCandidate, so that its caller notices a revocation or a new leader.
 	CandidatePollDuration = 250 * time.Millisecond
 	// If contributors revoke faster than the store takes a model, every candidate is rejected. So a round's publication waits for
-	// at most maxCandidateCount uploads, and for maxCandidateWait in all, which is half of the shortest publication window.
+	// at most maxCandidateCount uploads, and for maxCandidateWait at one leader. That is half of the shortest publication window.
 	maxCandidateCount = 3
 	maxCandidateWait  = 15 * time.Second
 	// maxHeldUploadDuration leaves the rest of a hold to the attempt's other steps.
 	maxHeldUploadDuration = node.LocalHoldTimeout * 3 / 4
 	// candidateLifetime after a round's first request, its candidate is deleted unless a record has taken it.
 	candidateLifetime = 2 * time.Minute
-	// candidateRetryDuration is how long a failed read or write is repeated. The leader may be the last to stage a model.
+	// candidateRetryDuration is the longest time for which a failed read or write is repeated.
 	candidateRetryDuration = logarchive.DetachTimeout
 )
 
@@ -40,6 +41,7 @@ type candidateUploads struct {
 	sessionContext context.Context
 	writer         *logarchive.Writer
 	readCandidate  candidateReader
+	detachTimeout  time.Duration
 	logger         *slog.Logger
 
 	mutex sync.Mutex
@@ -73,6 +75,12 @@ type candidateUpload struct {
 // NeedsCandidateUpload reports whether the command of a model of sizeBytes should wait for the leader's UploadCandidate.
 func (a *Archiver) NeedsCandidateUpload(sizeBytes int) bool {
 	return a.archive != nil && sizeBytes >= minCandidateBytes
+}
+
+// GetCandidateDeadlineMs returns the ledger time from which the publication of the study's last round waits for no upload.
+// It is the middle of the publication window, so the other half remains for another attempt, however often the leader changes.
+func GetCandidateDeadlineMs(study *fedfencev1.Study) int64 {
+	return study.GetLastRound().GetCloseTimeMs() + max(maxCandidateWait.Milliseconds(), int64(study.GetConfig().GetDurationMs())/2)
 }
 
 // UploadCandidate starts the upload of a staged model unless it has begun. It reports, only after
@@ -109,8 +117,10 @@ func (s *session) acceptsCandidates() bool {
 	return s.isAttached() || s.hasCaughtUp.Load() && s.failures.getTaskError(writeTask) == nil && time.Duration(s.lastTailWriteNs.Load()) < minAttemptTimeout
 }
 
-func newCandidateUploads(ctx context.Context, writer *logarchive.Writer, readCandidate candidateReader, logger *slog.Logger) *candidateUploads {
-	return &candidateUploads{sessionContext: ctx, writer: writer, readCandidate: readCandidate, logger: logger, rounds: make(map[roundKey]*roundUploads)}
+func newCandidateUploads(ctx context.Context, writer *logarchive.Writer, readCandidate candidateReader, detachTimeout time.Duration, logger *slog.Logger) *candidateUploads {
+	return &candidateUploads{
+		sessionContext: ctx, writer: writer, readCandidate: readCandidate, detachTimeout: detachTimeout, logger: logger, rounds: make(map[roundKey]*roundUploads),
+	}
 }
 
 // startUpload ends the upload of the round's previous candidate. It returns nil once the round has reached a limit, or if a rejection is probable.
@@ -157,6 +167,13 @@ func (c *candidateUploads) expectsRejection(request *fedfencev1.UploadCandidateR
 	return uploadSeconds > maxHeldUploadDuration.Seconds() && uploadSeconds*request.GetRevocationsPerSecond() >= 1
 }
 
+// estimateUploadDuration returns 0 until the session has uploaded a large model.
+func (c *candidateUploads) estimateUploadDuration(sizeBytes int) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(c.secondsPerByte * float64(sizeBytes) * float64(time.Second))
+}
+
 // measureUpload calls write, which uploads model, and records the speed of a success.
 func (c *candidateUploads) measureUpload(model []byte, write func() error) error {
 	startTime := time.Now()
@@ -175,7 +192,11 @@ func (c *candidateUploads) runUpload(ctx context.Context, upload *candidateUploa
 	if err == nil {
 		c.swapStored(upload, candidate)
 	} else if ctx.Err() == nil {
-		c.logger.Warn("a model was not uploaded to the log archive before its command, so later writes will wait for it", "error", err)
+		level := slog.LevelWarn
+		if estimate := c.estimateUploadDuration(int(request.GetSizeBytes())); candidate == nil && estimate > 0 && estimate < maxHeldUploadDuration {
+			level = slog.LevelDebug // With a fast store, a leader that is the last to stage a model routinely skips it.
+		}
+		c.logger.Log(ctx, level, "a model was not uploaded to the log archive before its command, so later writes will wait for it", "error", err)
 	}
 	close(upload.ended)
 	if err == nil {
@@ -198,17 +219,29 @@ func (c *candidateUploads) swapStored(upload *candidateUpload, candidate *logarc
 
 // writeCandidate returns a candidate with an error if the store may have its object.
 func (c *candidateUploads) writeCandidate(ctx context.Context, request *fedfencev1.UploadCandidateRequest) (*logarchive.Candidate, error) {
+	// The leader may stage the model last, or never. The command waits for that no longer than later writes would wait for the upload.
+	estimate := c.estimateUploadDuration(int(request.GetSizeBytes()))
 	var model []byte
-	if err := retryUntilTimeout(ctx, candidateRetryDuration, func() (err error) {
+	if err := retryUntilTimeout(ctx, min(cmp.Or(estimate, candidateRetryDuration), candidateRetryDuration), func() (err error) {
 		model, err = c.readCandidate(ctx, request)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	candidate := logarchive.NewCandidate(model)
-	return candidate, retryUntilTimeout(ctx, candidateRetryDuration, func() error {
-		return c.measureUpload(model, func() error { return c.writer.WriteCandidate(ctx, candidate, model) })
-	})
+	return candidate, c.retryUpload(ctx, model, func(ctx context.Context) error { return c.writer.WriteCandidate(ctx, candidate, model) })
+}
+
+// retryUpload times out only its first attempt: that replaces a stalled request, and costs a store that has become slower only one timeout.
+func (c *candidateUploads) retryUpload(ctx context.Context, model []byte, write func(context.Context) error) error {
+	if estimate := c.estimateUploadDuration(len(model)); estimate > 0 {
+		attemptContext, cancel := context.WithTimeout(ctx, c.detachTimeout+uploadTimeoutFactor*estimate)
+		defer cancel()
+		if err := c.measureUpload(model, func() error { return write(attemptContext) }); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return retryUntilTimeout(ctx, candidateRetryDuration, func() error { return c.measureUpload(model, func() error { return write(ctx) }) })
 }
 
 // takeCandidate ends the upload for a committed model's round. It returns the candidate, which is then never deleted, if that is the model and is stored.

@@ -23,9 +23,11 @@ const (
 	// maxTailWriteCount writes overlap, so that a record waits for little more than its own.
 	maxTailWriteCount  = 4
 	maxModelWriteCount = 8
-	// An attempt to write gets minAttemptTimeout and the time of its bytes at minBytesPerSecond.
-	minAttemptTimeout = logarchive.DetachTimeout / 2
-	minBytesPerSecond = 1 << 20
+	// An attempt to write gets minAttemptTimeout and the time of its bytes at minBytesPerSecond,
+	// or uploadTimeoutFactor times their time at the speed of the latest large model, if that is longer.
+	minAttemptTimeout   = logarchive.DetachTimeout / 2
+	minBytesPerSecond   = 1 << 20
+	uploadTimeoutFactor = 2
 )
 
 // readBatch returns the records after afterPosition through throughPosition, or fewer once they have maxBytes.
@@ -54,7 +56,7 @@ func countBytes(batch logarchive.Batch) (sizeBytes int) {
 
 // retryWrite repeats write until it succeeds or ctx ends. The timeout doubles whenever it expires.
 func (s *session) retryWrite(ctx context.Context, sizeBytes int, write func(context.Context) error) error {
-	timeout := minAttemptTimeout + time.Duration(sizeBytes)*time.Second/minBytesPerSecond
+	timeout := minAttemptTimeout + max(time.Duration(sizeBytes)*time.Second/minBytesPerSecond, uploadTimeoutFactor*s.candidates.estimateUploadDuration(sizeBytes))
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		err := write(attemptContext)

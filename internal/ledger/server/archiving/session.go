@@ -50,7 +50,7 @@ func (s *session) runUntilFailure(ctx context.Context, needsListing bool) (err e
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s.candidates = newCandidateUploads(ctx, s.writer, s.config.ReadCandidate, s.config.Node.Logger)
+	s.candidates = newCandidateUploads(ctx, s.writer, s.config.ReadCandidate, s.detachTimeout, s.config.Node.Logger)
 	s.currentSession.Store(s)
 	defer s.currentSession.Store(nil)
 	group.Go(func() (err error) {
