@@ -14,5 +14,7 @@
   | 6 | 5 | 114 |
   | 10 | 10 | 83 |
 
+  With uploads of 2.5 s, outages, leader crashes and a stream of new studies, a restore after the loss of all replicas was complete in 3 of 3 runs.
+  While contributors also kept revoking, it was incomplete in 5 of 5: the archive attached, and detached again within seconds. That fits the remainder of [revocations-wait-behind-archived-models.md](revocations-wait-behind-archived-models.md).
 - **Test:** `TestModelWriteAtTheMeasuredSpeedDoesNotTimeOut`.
 - **Cost:** At a slow store, a stalled write of a large object is repeated later than before.
