@@ -188,6 +188,7 @@ func (d *Device) SignUpload(upload *protocol.Upload) error {
 // device, and then disconnects. Success means accepted, not yet included in a
 // version. Sending the same upload again, also concurrently, changes nothing.
 // In a Session, the first attempt also checks in for the device's other studies.
+// If it has resent the upload, it returns an UnavailableError for round_closed. A refusal says nothing of an earlier call.
 func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options ...CallOption) error {
 	// An attempt may add a signature.
 	device, upload := s.device, new(*upload)
@@ -214,6 +215,11 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
 	isLast := call.Link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait() == 0
+	var lastAttempt Attempt
+	var wasResent bool
+	options = append(slices.Clip(options), addObserver(func(attempt Attempt) {
+		lastAttempt, wasResent = attempt, wasResent || attempt.WasResent || attempt.Number > 1
+	}))
 	err := device.client.transport.RetryCall(ctx, call, options, func(attempt *transport.AttemptContext) error {
 		if checkIn != nil {
 			return checkIn.sendAttempt(attempt, protocol.AllEncodings, upload, isLast)
@@ -223,6 +229,11 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 	})
 	if checkIn != nil {
 		checkIn.finishCheckIn(nil)
+	}
+	if wasResent && transport.IsRefusal(err, protocol.CodeRoundClosed) {
+		// The aggregator may have no record of an accepted copy. The refusal is not wrapped, because it would deny that copy.
+		serverErr := fmt.Errorf("%s: %s, but the version may include an earlier copy of the upload", lastAttempt.Server, err.Error())
+		return &UnavailableError{Operation: call.Operation, AttemptCount: lastAttempt.Number, ServerErrors: []error{serverErr}}
 	}
 	return err
 }

@@ -100,7 +100,13 @@ func TestRefusalOfAResentUploadDoesNotDenyItsFirstCopy(t *testing.T) {
 		for _, expected := range [][]history.Outcome{{history.NoAnswer, history.Refused}, {history.Refused}} {
 			var request history.Request
 			observer := client.Observe(func(attempt client.Attempt) { request.AppendAttempt(attempt, history.ConvertTime) })
-			requireRefusal(t, selection.Upload(t.Context(), upload, observer), protocol.CodeRoundClosed)
+			if err := selection.Upload(t.Context(), upload, observer); len(expected) == 1 {
+				requireRefusal(t, err, protocol.CodeRoundClosed)
+			} else {
+				require.ErrorAs(t, err, new(*client.UnavailableError))
+				require.NotErrorAs(t, err, new(*protocol.Refusal))
+				require.ErrorContains(t, err, string(protocol.CodeRoundClosed))
+			}
 			var outcomes []history.Outcome
 			for _, attempt := range request.Attempts {
 				outcomes = append(outcomes, attempt.Outcome)

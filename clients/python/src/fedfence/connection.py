@@ -110,6 +110,8 @@ class Connection(http.client.HTTPConnection):
         self.retry_delay_seconds = 0.0
         # That of its queue notice until the handshake ends, or 0. It postpones the hedge and the next attempt.
         self.hold_seconds = 0.0
+        # The number of requests, including those that post_request repeats on a new socket.
+        self.request_count = 0
         self.link = link
         self._revoked_count = 0
         self.was_dialed = self.was_shed = self._is_aborted = False
@@ -193,6 +195,7 @@ class Connection(http.client.HTTPConnection):
         return fixed_seconds or self.timeout_seconds + allowance
 
     def _exchange_messages(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
+        self.request_count += 1
         tls_socket = cast(ssl.SSLSocket, self.sock)
         # Neither buffered bytes of the request nor a part of a TLS record show as progress.
         tls_socket.settimeout(self._compute_timeout(len(body) + _MAX_RECORD_SIZE))

@@ -148,8 +148,12 @@ class Session:
         check_cancellation: Callable[[], None],
         *,
         carries_check_in: bool,
+        may_be_sent: bool,
     ) -> None:
-        """Retry until the round closes. With `carries_check_in`, the first attempt also serves the other studies."""
+        """Retry until the round closes. With `carries_check_in`, the first attempt also serves the other studies.
+
+        `may_be_sent` is set if another process may have sent `upload`.
+        """
         deadline = selection.compute_upload_deadline()
         check_cancellation()
         if (overrun_seconds := time.monotonic() - deadline) >= 0:
@@ -157,16 +161,28 @@ class Session:
         entries = [entry for entry in self._list_entries() if entry.is_due or entry.study_id != study_id]
         check_ins = iter([entries] if carries_check_in else [])
         is_last = not self._needs_connection()
+        copy_count = int(may_be_sent)
 
         def send_request(connection: Connection) -> None:
-            if check_in := next(check_ins, None):
-                self._exchange_messages(connection, check_in, upload, is_last=is_last)
-            else:
-                self._set_reuse_headers(len(self.selected_ids), is_last)
-                self.device.send_upload(connection, upload)
+            nonlocal copy_count
+            earlier_count = connection.request_count
+            try:
+                if check_in := next(check_ins, None):
+                    self._exchange_messages(connection, check_in, upload, is_last=is_last)
+                else:
+                    self._set_reuse_headers(len(self.selected_ids), is_last)
+                    self.device.send_upload(connection, upload)
+            finally:
+                copy_count += connection.request_count - earlier_count
 
         retry_budget = replace(UPLOAD_RETRY_BUDGET, reply_deadline=deadline)
-        self.device.retry_request(send_request, deadline, retry_budget, selection.server_name, check_cancellation)
+        try:
+            self.device.retry_request(send_request, deadline, retry_budget, selection.server_name, check_cancellation)
+        except RefusalError as refusal:
+            # The aggregator may have no record of an accepted copy.
+            if refusal.code == "round_closed" and copy_count > 1:
+                raise UnavailableError(f"{refusal}, but the version may include an earlier copy") from refusal
+            raise
 
     def end_turn(self, study_id: int, selection: Selection, *, has_upload: bool) -> None:
         self.selected_ids.discard(study_id)

@@ -483,6 +483,7 @@ class SessionLoop:
                 contribution.upload,
                 turn.check_cancellation,
                 carries_check_in=not self._is_single_round,
+                may_be_sent=watchdog is not None and contribution.upload == watchdog.upload,
             )
         self._statuses.record_status(turn.mandate, is_turn=True)
         update, assignment = contribution.update, selection.assignment
