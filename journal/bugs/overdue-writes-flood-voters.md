@@ -58,3 +58,6 @@ Without either trigger the old build did not collapse. With a one-way delay of 4
 A gateway cannot distinguish stopped voters from its own partition, so after 4 s without a leader it sends its clients to the voters. So does a write that has waited for 24 s.
 If their packets then saturate the voters' links, the flood sustains itself as before. `TestWriteReachesTheVotersWithin3500MsOfTheLastConfirmedProbe` shows that trigger, which is intended.
 Devices with an earlier library never probe.
+
+Voters now [bound the retries of such a flood](../decisions/bounded-retries.md), and three voters on a saturated link recover by themselves. The reproduction above, with gateways and a limit on packets, was not run again.
+The run's own trigger may have been [a slow voter that throttled the other](slow-follower-throttles-leader.md).

@@ -48,4 +48,4 @@
 - **Test:** `TestWriteThatTwoReplicasHoldRedialsSlowlyUntilOneFails`, `TestBacklogCountsOnlyWhileTheLeaderAnswersAndExcludesAGatewaysWindow` and `TestServerWithABacklogStartsConnectionsAtItsMinimumRate`.
   `taskset -c 0-7 fedfence bench workloads/majority_outage.json` shows the rest. It has no expected-failure test, because its result now depends on the machine's speed.
 - **Cost:** If both holders of a write are paused or partitioned when the majority returns, it waits up to 9 s instead of 6.
-  A voter whose commits are slow for another reason, such as distance, also takes at most 200 connections a second beyond 16 per core and commit. A gateway [no longer does](overdue-writes-flood-voters.md).
+  A replica whose commits were slow for another reason, such as distance, also took at most 200 connections a second. [Gateways](overdue-writes-flood-voters.md) and [voters](slow-follower-throttles-leader.md) no longer do.
