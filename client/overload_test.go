@@ -51,17 +51,18 @@ func TestOneOverloadNoticeDelaysAWriteByAtMostItsAgePlusFiveSeconds(t *testing.T
 	})
 	require.Greater(t, len(dialTimes), 10)
 	for i, previous := range dialTimes[:len(dialTimes)-1] {
-		require.LessOrEqual(t, dialTimes[i+1]-previous, 5600*time.Millisecond)
+		// The notice arrives at an age of 600 ms, and its delay starts then.
+		require.LessOrEqual(t, dialTimes[i+1]-previous, 2*600*time.Millisecond+5*time.Second)
 	}
 }
 
 func TestQueueNoticePostponesTheSecondConnection(t *testing.T) {
-	for closeDelay, expected := range map[time.Duration][2]float64{time.Hour: {30, 30.1}, 5 * time.Second: {5, 20}} {
+	for closeDelay, expected := range map[time.Duration][2]float64{time.Hour: {20, 20.1}, 5 * time.Second: {5, 15}} {
 		dialTimes := listDialTimes(t, 40*time.Second, func(context.Context) (net.Conn, error) {
 			local, remote := net.Pipe()
 			go func() {
 				_, _ = remote.Read(make([]byte, 4096))
-				_, _ = remote.Write(protocol.FormatQueueNotice(30 * time.Second))
+				_, _ = remote.Write(protocol.FormatQueueNotice(20 * time.Second))
 			}()
 			time.AfterFunc(closeDelay, func() { _ = remote.Close() })
 			return local, nil
@@ -71,20 +72,26 @@ func TestQueueNoticePostponesTheSecondConnection(t *testing.T) {
 	}
 }
 
-func TestDialTimeoutsSlowAWriteOnlyAfterALateAnswer(t *testing.T) {
-	countDials := func(firstAnswerDelay time.Duration) int {
+func TestDialTimeoutsSlowAWriteOnlyWhileSomeDialsAreAnsweredLate(t *testing.T) {
+	listTimes := func(isAnswered func(dialCount int64) bool) []time.Duration {
 		var dialCount atomic.Int64
-		return len(listDialTimes(t, 10*time.Minute, func(ctx context.Context) (net.Conn, error) {
-			if dialCount.Add(1) == 1 {
-				time.Sleep(firstAnswerDelay)
+		return listDialTimes(t, 10*time.Minute, func(ctx context.Context) (net.Conn, error) {
+			if isAnswered(dialCount.Add(1)) {
+				time.Sleep(time.Second)
 				return dialStoppedServer()
 			}
 			<-ctx.Done()
 			return nil, ctx.Err()
-		}))
+		})
 	}
-	require.Less(t, countDials(time.Second), 30)
-	require.Greater(t, countDials(time.Millisecond), 150)
+	require.Less(t, len(listTimes(func(dialCount int64) bool { return dialCount%3 == 1 })), 60, "a link that loses most packets")
+	for _, answerCount := range []int64{0, 1} {
+		dialTimes := listTimes(func(dialCount int64) bool { return dialCount <= answerCount })
+		require.Greater(t, len(dialTimes), 100)
+		for i, previous := range dialTimes[:len(dialTimes)-1] {
+			require.LessOrEqual(t, dialTimes[i+1]-previous, 5*time.Second, "an outage after %d late answers", answerCount)
+		}
+	}
 }
 
 func TestWriteLeavesASilentReplicaAfterAnOverloadNotice(t *testing.T) {

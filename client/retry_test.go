@@ -118,13 +118,9 @@ func TestLostConnectionRequestsDoNotLengthenTheNextDialsOfAWrite(t *testing.T) {
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		attemptCount := 0
-		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy, client.Observe(func(attempt client.Attempt) {
-			attemptCount++
-			require.LessOrEqual(t, attempt.ReplyTime.Sub(attempt.StartTime), 3500*time.Millisecond)
-		}))
+		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
 		require.Error(t, err)
-		require.Greater(t, attemptCount, 4, "the attempts continue")
+		require.Greater(t, dialCount.Load(), int64(24), "two of the three attempts are replaced within 5 s")
 		time.Sleep(time.Minute) // A search for a successor outlasts the call.
 	})
 }

@@ -147,6 +147,9 @@ func (t *Transport) runHandshake(c *connection, attempt *AttemptContext) error {
 	}
 	if attempt.limits.purposeALPN != "" {
 		config.NextProtos = append(slices.Clip(config.NextProtos), attempt.limits.purposeALPN)
+	}
+	// A pooled connection may later carry a large request, which a server can leave unread.
+	if attempt.limits.purposeALPN != "" && !attempt.Link.IsPooled {
 		netconn.LimitRetransmissions(netconn.FindDescriptor(c.progress.Conn), true)
 	}
 	if attempt.limits.isDeclinable {

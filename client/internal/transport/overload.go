@@ -28,18 +28,23 @@ type overloadBackoff struct {
 	// No attempt starts before retryTime, and none beside an open one before overlapTime.
 	retryTime, overlapTime time.Time
 	hasNotice              bool
-	// isCongested is set by a notice, a late dial or unacknowledged output, until a dial is answered promptly.
-	isCongested atomic.Bool
+	// congestionAge is the call's age at its latest notice, late dial or unacknowledged output. A prompt dial resets it to 0.
+	congestionAge atomic.Int64
 }
 
 // recordDialAnswer takes the time in which a dial was accepted or refused. Any goroutine may call it.
 func (b *overloadBackoff) recordDialAnswer(delay time.Duration) {
-	b.isCongested.Store(delay >= lateDialDelay)
+	if delay >= lateDialDelay {
+		b.recordCongestion()
+	} else {
+		b.congestionAge.Store(0)
+	}
 }
 
+func (b *overloadBackoff) recordCongestion() { b.congestionAge.Store(int64(time.Since(b.startTime))) }
+
 func (b *overloadBackoff) recordFailure(result attemptResult) {
-	age := time.Since(b.startTime)
-	switch {
+	switch age := time.Since(b.startTime); {
 	case result.retryDelay > 0:
 		delay, maxDelay := result.retryDelay, age+firstNoticeDelay
 		if b.hasNotice {
@@ -48,23 +53,24 @@ func (b *overloadBackoff) recordFailure(result attemptResult) {
 		if b.hasNotice = true; delay > maxDelay {
 			delay = maxDelay - rand.N(maxDelay/4)
 		}
-		b.isCongested.Store(true)
+		b.recordCongestion()
 		b.postponeAttempts(delay)
 	case result.holdDelay > 0:
 		// The other replicas have a backlog, and a crash would otherwise send them this one's whole queue at once.
-		b.isCongested.Store(true)
+		b.recordCongestion()
 		b.postponeAttempts(rand.N(result.holdDelay / 2))
 	case result.wasDialed && errors.Is(result.Err, syscall.ETIMEDOUT):
-		b.isCongested.Store(true)
+		b.recordCongestion()
 		fallthrough
-	case b.isCongested.Load() && !result.wasDialed && errors.Is(result.Err, errAttemptTimeout):
-		// A link that loses most packets delivers no notice. Silence alone may be an outage, after which a write must resume at once.
-		b.postponeAttempts(age/4 + rand.N(age/4+1))
+	case !result.wasDialed && errors.Is(result.Err, errAttemptTimeout):
+		// A link that loses most packets delivers no notice. Silence may also be an outage, so it does not lengthen the delay.
+		congestionAge := time.Duration(b.congestionAge.Load())
+		b.postponeAttempts(congestionAge/4 + rand.N(congestionAge/4+1))
 	}
 }
 
 func (b *overloadBackoff) postponeAttempts(delay time.Duration) {
-	if retryTime := time.Now().Add(delay); retryTime.After(b.retryTime) {
+	if retryTime := time.Now().Add(delay); delay > 0 && retryTime.After(b.retryTime) {
 		// The replica has scheduled one connection. A second would displace another client from its queue.
 		b.retryTime, b.overlapTime = retryTime, retryTime.Add(delay)
 	}

@@ -73,6 +73,17 @@ def test_delay_of_a_call_that_is_15_seconds_old(
     assert min_seconds <= backoff.get_attempt_time(has_open_attempt=False) - 15 <= max_seconds
 
 
+def test_outage_does_not_lengthen_the_delay(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("fedfence.overload.time", clock := Mock())
+    clock.monotonic.return_value = 0
+    backoff = OverloadBackoff()
+    clock.monotonic.return_value = 6
+    backoff.record_failure(0, lost_output=True)
+    clock.monotonic.return_value = 600
+    backoff.record_failure(0, is_dial_timeout=True)
+    assert backoff.get_attempt_time(has_open_attempt=False) <= 603
+
+
 def test_queue_notice_postpones_the_next_attempt_and_may_precede_an_overload_notice() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         link, servers = build_link([f"127.0.0.1:{listener.getsockname()[1]}"])
@@ -89,10 +100,10 @@ def test_queue_notice_postpones_the_next_attempt_and_may_precede_an_overload_not
                 assert is_waiting.wait(60)
                 accepted.recv(1 << 16)
                 dial_time, deadline = connection.progress_time, time.monotonic() + 60
-                accepted.sendall(bytes([21, 3, 3, 0, 2, 1, 30]))
+                accepted.sendall(bytes([21, 3, 3, 0, 2, 1, 20]))
                 while connection.progress_time == dial_time and time.monotonic() < deadline:
                     time.sleep(0.01)
-                assert connection.progress_time == dial_time + 30
+                assert connection.progress_time == dial_time + 20
                 accepted.sendall(bytes([21, 3, 3, 0, 2, 2, 49]) + (1500).to_bytes(4, "big"))
             assert isinstance(handshake.exception(60), ssl.SSLError)
     assert connection.retry_delay_seconds == 1.5

@@ -40,15 +40,19 @@ func (s *RetrySchedule) advanceWindow(now time.Time) {
 	}
 }
 
+// GetServiceRate returns the number of requests that were recently served per second.
+func (s *RetrySchedule) GetServiceRate(now time.Time) float64 {
+	s.advanceWindow(now)
+	return max(s.servedPerSecond, float64(s.servedCount)/serviceRateWindow.Seconds())
+}
+
 // ScheduleRetry returns the retry delay of a refused client. Those clients return at rateFactor
 // times the service rate, which must exceed 1 to keep the queue full, and at least at minPerSecond.
 func (s *RetrySchedule) ScheduleRetry(now time.Time, rateFactor, minPerSecond float64) time.Duration {
-	s.advanceWindow(now)
 	if now.Sub(s.lastRefusalTime) >= scheduleTimeout {
 		s.absentCount, s.firstRefusalTime = 0, now
 	}
-	servedPerSecond := max(s.servedPerSecond, float64(s.servedCount)/serviceRateWindow.Seconds())
-	retriesPerSecond := max(rateFactor*servedPerSecond, minPerSecond)
+	retriesPerSecond := max(rateFactor*s.GetServiceRate(now), minPerSecond)
 	s.absentCount, s.lastRefusalTime = 1+max(s.absentCount-retriesPerSecond*now.Sub(s.lastRefusalTime).Seconds(), 0), now
 	delay := minRetryDelay + time.Duration(s.absentCount*float64(time.Second)/retriesPerSecond)
 	if maxDelay := baseMaxRetryDelay + now.Sub(s.firstRefusalTime)/2; delay > maxDelay {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
@@ -92,11 +93,35 @@ func TestQueueNoticesFollowOnlyABacklogThatOtherServersShare(t *testing.T) {
 		noticeCount := 0
 		for range 2 {
 			q.sendQueueNotices(now, func(holdDelay time.Duration) []byte {
-				require.Equal(t, holdDelayFactor*sampleDelay, holdDelay)
+				require.Equal(t, 2*sampleStride*time.Second/minRetriesPerSecond, holdDelay)
 				noticeCount++
 				return []byte{1}
 			})
 		}
 		require.Equal(t, expectedNoticeCount, noticeCount)
 	}
+}
+
+func TestOnlySmallOutputHasALimitOnRetransmissions(t *testing.T) {
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	address, timeoutsMs := listener.Addr().String(), make(chan int, 2)
+	go func() {
+		_ = ServeListener(t.Context(), listener, Config{
+			MaxConnectionCount: 1, StallTimeout: time.Hour, Interactive: &Interactive{MaxPendingCount: 1, ClaimsPriority: func([]byte) bool { return false }},
+			NewSession: func(conn *Conn) Session {
+				return func() error {
+					for range cap(timeoutsMs) {
+						_ = conn.sendBytes(make([]byte, maxSmallOutputBytes))
+						timeoutMs, _ := unix.GetsockoptInt(conn.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+						timeoutsMs <- timeoutMs
+					}
+					return io.EOF
+				}
+			},
+		})
+	}()
+	dialAndSendByte(t, address)
+	require.Equal(t, 6000, <-timeoutsMs)
+	require.Zero(t, <-timeoutsMs)
 }

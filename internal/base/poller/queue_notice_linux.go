@@ -18,8 +18,6 @@ const (
 	sampleStride = 16
 	sampleCount  = 16
 	sampleDelay  = time.Second
-	// The newest connection starts first, so one that was passed waits for longer than the backlog has existed.
-	holdDelayFactor = 8
 )
 
 type noticeState uint8
@@ -57,9 +55,14 @@ func (c *pendingClass) sendQueueNotices(now time.Time, formatNotice func(holdDel
 		// After sampleDelay the client has its second connection.
 		if connection.notice = noticeOmitted; s.hasSharedBacklog && s.decisionCount%sampleStride != 0 && now.Sub(connection.acceptTime) < sampleDelay {
 			connection.notice = noticeSent
-			sendMessage(connection.descriptor, formatNotice(holdDelayFactor*now.Sub(c.connections[0].acceptTime)), 0)
+			sendMessage(connection.descriptor, formatNotice(c.estimateDrainTime(now)), 0)
 		}
 	}
+}
+
+// estimateDrainTime is the hold of a queue notice. If this server is then paused, the others are busy for as long.
+func (c *pendingClass) estimateDrainTime(now time.Time) time.Duration {
+	return time.Duration(float64(len(c.connections)) * float64(time.Second) / max(c.retries.GetServiceRate(now), minRetriesPerSecond))
 }
 
 func (c *pendingClass) detectSharedBacklog(now time.Time) bool {

@@ -27,8 +27,9 @@ type socket struct {
 	// another can succeed only after an event.
 	drained bool
 	// extraFlags are those of each send and receive.
-	extraFlags uintptr
-	progress   netconn.Progress
+	extraFlags    uintptr
+	sentByteCount int
+	progress      netconn.Progress
 	// startTime is when the session began.
 	startTime time.Time
 	// A timeout applies only while waitsForClient is set.
@@ -47,6 +48,9 @@ type socket struct {
 	// isClosed changes under mu.
 	isClosed atomic.Bool
 }
+
+// maxSmallOutputBytes holds a handshake and a receipt, and fits in any receive window.
+const maxSmallOutputBytes = 8 << 10
 
 const inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
 
@@ -178,6 +182,11 @@ func (s *socket) receiveBytes(p []byte) (int, error) {
 }
 
 func (s *socket) sendBytes(p []byte) error {
+	// The limit also applies to a closed receive window, which a proxy keeps while a slow client reads a large response.
+	if s.loop.config.Interactive != nil && s.sentByteCount <= maxSmallOutputBytes && s.sentByteCount+len(p) > maxSmallOutputBytes {
+		netconn.LimitRetransmissions(s.descriptor, false)
+	}
+	s.sentByteCount += len(p)
 	for len(p) > 0 {
 		switch count, errno := s.transferBytes(unix.SYS_SENDTO, p); errno {
 		case 0:

@@ -27,7 +27,7 @@ _LATER_NOTICE_SECONDS = 60.0
 _LATE_DIAL_SECONDS = 0.9
 # A queue notice is a TLS warning whose description is a number of seconds.
 _WARNING_ALERT_PREFIX = bytes([21, 3, 3, 0, 2, 1])
-_MAX_HOLD_SECONDS = 60
+_MAX_HOLD_SECONDS = 25
 _RETRANSMISSION_TIMEOUT_MS = 6000
 _DELAY_SIZE = 4
 
@@ -82,12 +82,13 @@ class OverloadBackoff:
     def __init__(self) -> None:
         self._start_time = self._retry_time = self._overlap_time = time.monotonic()
         self._has_notice = False
-        # Set by a notice, a late dial or unacknowledged output, until a dial is answered promptly.
-        self._is_congested = False
+        # The call's age at its latest notice, late dial or unacknowledged output. A prompt dial resets it to 0.
+        self._congestion_age_seconds = 0.0
 
     def record_dial_answer(self, delay_seconds: float) -> None:
         """`delay_seconds` is the time in which a dial was accepted or refused. Any thread may call this."""
-        self._is_congested = delay_seconds >= _LATE_DIAL_SECONDS
+        is_late = delay_seconds >= _LATE_DIAL_SECONDS
+        self._congestion_age_seconds = time.monotonic() - self._start_time if is_late else 0.0
 
     def record_failure(
         self,
@@ -100,18 +101,19 @@ class OverloadBackoff:
         """`notice_seconds` and `hold_seconds` are the delays of an overload notice and of a queue notice, or 0."""
         now, delay_seconds = time.monotonic(), notice_seconds
         age_seconds = now - self._start_time
+        if notice_seconds or hold_seconds or lost_output:
+            self._congestion_age_seconds = age_seconds
         if notice_seconds:
             max_seconds = age_seconds + (_LATER_NOTICE_SECONDS if self._has_notice else _FIRST_NOTICE_SECONDS)
-            self._has_notice = self._is_congested = True
+            self._has_notice = True
             if notice_seconds > max_seconds:
                 delay_seconds = max_seconds * random.uniform(0.75, 1)
         elif hold_seconds:
             # The other replicas have a backlog, and a crash would otherwise send them this one's whole queue at once.
-            self._is_congested, delay_seconds = True, random.uniform(0, hold_seconds / 2)
-        elif lost_output or (is_dial_timeout and self._is_congested):
-            self._is_congested = True
-            # A link that loses most packets delivers no notice. Silence alone may be an outage, which needs no delay.
-            delay_seconds = age_seconds * random.uniform(0.25, 0.5)
+            delay_seconds = random.uniform(0, hold_seconds / 2)
+        elif lost_output or is_dial_timeout:
+            # A link that loses most packets delivers no notice. Silence may be an outage, so it lengthens no delay.
+            delay_seconds = self._congestion_age_seconds * random.uniform(0.25, 0.5)
         if delay_seconds and now + delay_seconds > self._retry_time:
             # The replica has scheduled one connection. A second would displace another client from its queue.
             self._retry_time, self._overlap_time = now + delay_seconds, now + 2 * delay_seconds
