@@ -27,7 +27,7 @@ _LATER_NOTICE_SECONDS = 60.0
 _LATE_DIAL_SECONDS = 0.9
 # A queue notice is a TLS warning whose description is a number of seconds.
 _WARNING_ALERT_PREFIX = bytes([21, 3, 3, 0, 2, 1])
-_MAX_HOLD_SECONDS = 25
+_MAX_HOLD_SECONDS = 60
 _RETRANSMISSION_TIMEOUT_MS = 6000
 _DELAY_SIZE = 4
 
