@@ -175,6 +175,7 @@ The authors, testers and reviewers are models.
 - [storm-runs](measurements/storm-runs.md): Storms with the log archive, mirrors and sites.
 - [release-figures](measurements/release-figures.md): Three pairs against 1716145b, and other workloads on 32 idle cores.
 - [remaining-costs](measurements/remaining-costs.md): No further local change gains 2%, and device status costs under 1%.
+- [main-number](measurements/main-number.md): Large updates gain 8%, and what keeps all three ratios below their minimums.
 - [release-commands](measurements/release-commands.md): The times of the researcher's commands and library calls.
 - [release-workloads](measurements/release-workloads.md): This release's workloads on six cores.
 - [scale](measurements/scale.md): The first runs with 2 and 20 million patients.
