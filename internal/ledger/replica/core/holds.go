@@ -12,6 +12,7 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // holds keeps consent writes out of the log while a coordinator publishes.
@@ -88,15 +89,21 @@ func (h *holds) findEndingMandates(target *hold, candidates *roaring.Bitmap) (ma
 	return mandates, slices.Compact(writes)
 }
 
-// confirmEndings returns the endingMandates that will end. A repeated write ends none, and a grant may be rejected while it waits.
-func (h *hold) confirmEndings(state *statemachine.Ledger) *roaring.Bitmap {
+// mayExpireBy reports whether the validity of a signed write may end by timeMs.
+func mayExpireBy(command *v1.Command, timeMs int64) bool {
+	payload, err := protocol.ParsePayload(statemachine.GetSignedWrite(command).GetPayload())
+	return err == nil && protocol.GetValidity(payload).IsSet() && protocol.GetValidity(payload).ExpiryMs <= timeMs
+}
+
+// confirmEndings returns the endingMandates that will end by timeMs. A repeated write ends none, nor does one that expires while it waits.
+func (h *hold) confirmEndings(state *statemachine.Ledger, timeMs int64) *roaring.Bitmap {
 	mandates := roaring.New()
 	for _, write := range h.endingWrites {
 		for _, data := range write.Commands {
 			command := new(v1.Command)
 			requireNoError(proto.Unmarshal(data, command))
 			ended := state.FindEndedMandates(command)
-			if isRecorded, err := state.IsRecorded(command); isRecorded || err != nil || command.GetGrant() != nil {
+			if isRecorded, err := state.IsRecorded(command); isRecorded || err != nil || mayExpireBy(command, timeMs) {
 				continue
 			}
 			for _, mandate := range ended {
@@ -248,7 +255,7 @@ func (c *Core) answerHold(h *hold) {
 	timeMs += max(h.deadline-c.now, 0).Milliseconds()
 	c.output.Queries = append(c.output.Queries, func(state *statemachine.Ledger) func() {
 		// In this order, a write that is applied meanwhile is in one of the two results.
-		confirmed := h.confirmEndings(state)
+		confirmed := h.confirmEndings(state, timeMs)
 		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, roaring.Or(h.mandates, h.endingMandates), timeMs)
 		response := &v1.HoldResponse{Rejection: rejection}
 		if rejection == nil {

@@ -49,7 +49,7 @@ func (c *Core) mergeCopy(request leaderRequest) (isCopy bool) {
 func (c *Core) answerProposal(request leaderRequest, results []*v1.Result) {
 	c.sendResponse(request, &peerv1.Response{Results: results})
 	key := getWriteKey(request)
-	if queued := c.leadership.queuedWrites[string(key)]; queued != nil && queued.original == request {
+	if queued := c.leadership.queuedWrites[string(key)]; queued != nil && queued.original.Request == request.Request {
 		delete(c.leadership.queuedWrites, string(key))
 		for _, repeated := range queued.copies {
 			c.sendResponse(repeated, &peerv1.Response{Results: results})

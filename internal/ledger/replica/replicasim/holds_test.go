@@ -12,6 +12,7 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -62,7 +63,7 @@ func newHoldFixtureWithoutRounds(t *testing.T) *holdFixture {
 			StudyId: study, Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: terms.Hash,
 		}}}))
 		for i, expiryMs := range []int64{2 * f.expiryMs, 2 * f.expiryMs, 2 * f.expiryMs, f.expiryMs} {
-			f.commitCommand(f.follower, f.newGrant(i, study, expiryMs, 0))
+			f.commitCommand(f.follower, f.newGrant(i, study, expiryMs, 0, protocol.Validity{}))
 		}
 	}
 	return f
@@ -75,9 +76,9 @@ func (f *holdFixture) openRounds() {
 	}
 }
 
-func (f *holdFixture) newGrant(patientIndex int, study uint32, expiryMs int64, previousPosition uint64) *v1.Command {
+func (f *holdFixture) newGrant(patientIndex int, study uint32, expiryMs int64, previousPosition uint64, validity protocol.Validity) *v1.Command {
 	return &v1.Command{Kind: &v1.Command_Grant{Grant: f.signPayload(&protocol.Grant{
-		Header: f.newHeader(patientIndex), Study: study, Scope: consent.ConvertScopeFromProto(f.scope), ExpiryMs: expiryMs, PreviousPosition: previousPosition,
+		Header: f.newHeader(patientIndex), Study: study, Scope: consent.ConvertScopeFromProto(f.scope), ExpiryMs: expiryMs, PreviousPosition: previousPosition, Validity: validity,
 		DeviceKeys: []protocol.PublicKey{f.key.PublicKey()}, TermsHash: protocol.Hash(f.terms.Hash),
 	})}}
 }
@@ -267,7 +268,7 @@ func TestHoldDoesNotReportAHeldRepetition(t *testing.T) {
 	position := f.commitCommand(f.follower, revocation).GetPosition()
 	manifests := make(map[uint32]uint32)
 	for study := uint32(1); study <= 2; study++ {
-		manifests[study] = f.commitCommand(f.follower, f.newGrant(0, study, 2*f.expiryMs, position)).GetGranted().GetIndex()
+		manifests[study] = f.commitCommand(f.follower, f.newGrant(0, study, 2*f.expiryMs, position, protocol.Validity{})).GetGranted().GetIndex()
 	}
 	f.openRounds()
 	f.RunFor(holdTimeout) // The follower applies the grants.
@@ -277,4 +278,19 @@ func TestHoldDoesNotReportAHeldRepetition(t *testing.T) {
 	f.RunFor(holdTimeout / 2)
 	require.False(t, isAnswered)
 	require.Empty(t, f.holdMandates(2, manifests[2], 1))
+}
+
+func TestHoldReportsAHeldGrantUnlessItMayExpireFirst(t *testing.T) {
+	for validDuration, expected := range map[time.Duration][]uint32{time.Minute: {0}, holdTimeout: {}} {
+		f := newHoldFixture(t)
+		f.holdMandates(1, 0)
+		// The patient's revocation in study 1 is held, and the grant waits behind it.
+		f.startRevocation(0, 1)
+		validity := protocol.Validity{KeyPosition: 1, ClusterVersion: statemachine.MaxClusterVersion, ExpiryMs: f.GetTrueTimeMs() + validDuration.Milliseconds()}
+		position := f.follower.GetLedger().CheckCommand(f.newGrant(0, 2, 3*f.expiryMs, 0, validity)).GetCurrentPosition()
+		held := f.startWrite(f.follower, f.newGrant(0, 2, 3*f.expiryMs, position, validity))
+		f.RunFor(holdTimeout / 2)
+		require.False(t, held.isAnswered())
+		require.Equal(t, expected, f.holdMandates(2, 0, 1), validDuration)
+	}
 }
