@@ -11,3 +11,4 @@
 - **Failed attempt:** Refusing every word that occurs once refused samples of two invented rows, one for each class. A column of two values is exempt below 20 rows.
 - **Test:** `TestPrivateStudyRefusesASampleThatDisclosesOneRow`, `TestDominantSampleRowDoesNotChangeTheInitialModel` and `TestAmendmentAcceptsTheSampleOfAnEarlierRelease`.
 - **Cost:** Some study files need `categories`, `classes` or `ranges`. This is not differential privacy: a word of two rows is sent, and the rows may be one patient's.
+- **What remains:** With `ranges`, an extreme row makes the scale a sixth of the range, which shows that such a row exists. A reviewer, a model, found that `TestDominantSampleRowDoesNotChangeTheInitialModel` is therefore weaker than at first: it compares two extreme values.
