@@ -3,6 +3,7 @@ package poller
 import (
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -106,9 +107,13 @@ func TestOnlySmallOutputHasALimitOnRetransmissions(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	address, timeoutsMs := listener.Addr().String(), make(chan int, 2)
+	// A connection inherits the limit only once the loop has configured the listener.
+	isServing := make(chan struct{})
+	reportServing := sync.OnceFunc(func() { close(isServing) })
 	go func() {
 		_ = ServeListener(t.Context(), listener, Config{
 			MaxConnectionCount: 1, StallTimeout: time.Hour, Interactive: &Interactive{MaxPendingCount: 1, ClaimsPriority: func([]byte) bool { return false }},
+			ReportLoad: func(Load) { reportServing() },
 			NewSession: func(conn *Conn) Session {
 				return func() error {
 					for range cap(timeoutsMs) {
@@ -121,6 +126,7 @@ func TestOnlySmallOutputHasALimitOnRetransmissions(t *testing.T) {
 			},
 		})
 	}()
+	<-isServing
 	dialAndSendByte(t, address)
 	require.Equal(t, 6000, <-timeoutsMs)
 	require.Zero(t, <-timeoutsMs)
