@@ -4,4 +4,4 @@
 - **Found by:** An independent tester, a model.
 - **Symptom:** The coordinator's standard error was a full pipe. Its study published nothing in 60 s, while `status` and `/readyz` reported it as ready.
 - **Cause:** Logging is synchronous, and `abortRound` logs before it commits. Heartbeats continue, so no other aggregator takes over.
-- **Test:** None yet.
+- **Test:** `TestKnownBugBlockedLogWriterBlocksTheEndOfARound` shows it.

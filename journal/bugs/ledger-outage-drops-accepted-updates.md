@@ -7,4 +7,4 @@
 - **Cause:** The leader's ages of the aggregators include its own outage. The first aggregator to return found all others not ready. It gave them 100 ms in a collection, took their studies, and could accept alone.
 - **Fix:** The view counts a gap in its own heartbeat replies as only 250 ms of another aggregator's silence. This is in the aggregator and not in the leader, so it also covers the aggregator's own pause, a partition, and leaders of earlier releases.
 - **Cost:** An aggregator that fails during such a gap is detected up to 750 ms after its end.
-- **Test:** `TestStallIsNotAnotherAggregatorsSilence`.
+- **Test:** `TestStallIsNotAnotherAggregatorsSilence`. `TestKnownBugLedgerOutageBeyondThePublicationDeadlineAbortsTheRound` shows what remains.

@@ -8,5 +8,5 @@
   Until that device connects, only it knows of the revocation. So the portal preselects no suspended mandate, and a renewal takes a choice for each study.
 - **Rejected:** Offering a renewal only after every device has connected. A lost phone would block it forever.
 - **Remains:** A patient who selects the study before the device connects has signed a later grant, which stays.
-- **Test:** `TestDeviceResendsALostRevocationOfASuspendedMandate`, `TestDeviceRevokesASuspendedMandateOnce`, `TestOneConfirmationRenewsTheChosenMandatesAfterRestore` and `test_open_patients_follow_a_restore`.
+- **Test:** `TestDeviceResendsALostRevocationOfASuspendedMandate`, `TestDeviceRevokesASuspendedMandateOnce`, `TestOneConfirmationRenewsTheChosenMandatesAfterRestore` and `test_open_patients_follow_a_restore`. `TestKnownBugPortalOffersToRenewAMandateThatAnOfflineDeviceRevoked` shows what remains.
 - **Cost:** One more tap for each renewed study. The rule is part of cluster version 4. No earlier client sends such a revocation, so earlier logs replay to the same state.

@@ -11,6 +11,6 @@
 - **Fix:** The two kinds have separate rules. An uncommitted entry is resubmitted only if its sole effect is to end mandates, and each of them was granted earlier.
   A grant is earlier only if both its time and its position say so, because a new leader's time may lag, and a rolled-back majority reuses positions. Committed records are resubmitted as before, with the same comparison.
 - **Options rejected:** Resubmitting no uncommitted entry loses the last acknowledged revocation after a rollback. Comparing times for closures and removals would still let a failed one bar an account or a key that has no later grant.
-- **Test:** `TestUncommittedRevocationIsResubmittedOnlyIfItEndsNoLaterGrant` and `TestStartSavesTheRevocationsOfUncommittedEntries`.
+- **Test:** `TestUncommittedRevocationIsResubmittedOnlyIfItEndsNoLaterGrant` and `TestStartSavesTheRevocationsOfUncommittedEntries`. `TestKnownBugClosureAndDeviceRemovalBeyondTheStoredCommitIndexAreNotSaved` shows what remains.
 - **Cost:** After a rollback without an archive, an acknowledged closure or device removal in the other holder's very last entries stays lost, and is not logged. So does a revocation of all studies there, if the patient has granted since.
 - **Remainder:** The comparison precedes the proposal, so a grant that commits between the two is ended, as by any concurrent revocation.

@@ -4,4 +4,4 @@
 - **Found by:** An independent tester, a model.
 - **Symptom:** A Python device that one check-in selected for downloads of 3 MiB and 63 MiB trained neither.
 - **Cause:** A reply can have nearly 68 MiB, and the library reads at most 65 MiB. By the tester's reading, Go has the same limit.
-- **Test:** None yet.
+- **Test:** `TestKnownBugSessionReplyWithTwoModelsExceedsTheResponseLimit` shows it.

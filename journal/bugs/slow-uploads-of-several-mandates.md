@@ -7,4 +7,4 @@
 - **Fix:** An upload that is older than 3 s is evicted if its study holds over twice the memory of a study that waits. The oldest uploads that fit in half of the budget are exempt, so slow ones still complete in turn.
 - **What remains:** Such uploads can still delay the other uploads of their own study.
 - **Cost:** While the budget is full, an honest slow upload of the largest user may have to start again.
-- **Test:** `TestSlowUploadYieldsItsMemoryToAnotherStudy`.
+- **Test:** `TestSlowUploadYieldsItsMemoryToAnotherStudy`. `TestKnownBugSlowUploadsKeepTheirMemoryWhileTheirOwnStudyWaits` shows what remains.
