@@ -9,6 +9,6 @@
   An amendment accepts the statistics and categories that its study has.
   The first version [gave a sparse feature the scale 1](sparse-feature-gets-scale-1.md), and [missed mostly empty columns](sparse-column-discloses-rows.md).
 - **Failed attempt:** Refusing every word that occurs once refused samples of two invented rows, one for each class. A column of two values is exempt below 20 rows.
-- **Test:** `TestPrivateStudyRefusesASampleThatDisclosesOneRow`, `TestDominantSampleRowDoesNotChangeTheInitialModel` and `TestAmendmentAcceptsTheSampleOfAnEarlierRelease`.
+- **Test:** `TestPrivateStudyRefusesASampleThatDisclosesOneRow`, `TestDominantSampleRowDoesNotChangeTheInitialModel` and `TestAmendmentAcceptsTheSampleOfAnEarlierRelease`. `TestKnownBugInitialModelDisclosesThatTheSampleHasAnExtremeValue` shows what remains.
 - **Cost:** Some study files need `categories`, `classes` or `ranges`. This is not differential privacy: a word of two rows is sent, and the rows may be one patient's.
 - **What remains:** With `ranges`, an extreme row makes the scale a sixth of the range, which shows that such a row exists. A reviewer, a model, found that `TestDominantSampleRowDoesNotChangeTheInitialModel` is therefore weaker than at first: it compares two extreme values.
