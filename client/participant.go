@@ -27,6 +27,7 @@ type Participant[F any] struct {
 	Study   uint32
 	// AllStudies replaces Study. One check-in then serves every mandate that names the device,
 	// and the functions below that read data or train run concurrently for different studies.
+	// Even in one study, a session's first read can overlap a call that the previous session has abandoned.
 	AllStudies bool
 	// ReadColumns returns the values of one data field that the mandate permits. Its Columns are followed by those of the criteria.
 	// If F is a map by column, the library removes all but the field's own. Any other F must have only the listed columns.

@@ -44,7 +44,7 @@ func newPrivateParticipant(t *testing.T, train client.TrainerFunc[string]) (*tes
 	p, recorded := newTestParticipant(t, train), new(atomic.Uint64)
 	// A string names no columns, so only an empty one can stand for several.
 	p.ReadField = func(name string) (string, error) {
-		p.readFields = append(p.readFields, name)
+		p.recordRead(name)
 		return "", nil
 	}
 	p.grant.Terms.Document = p.mock.setRoundTerms(t, newPrivateTerms())

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,14 @@ type testParticipant struct {
 	mock       *mockExchange
 	grant      client.GrantRequest
 	readFields []string
+	// readMutex orders the reads of a session after those of a turn that an earlier session has abandoned.
+	readMutex sync.Mutex
+}
+
+func (p *testParticipant) recordRead(name string) {
+	p.readMutex.Lock()
+	defer p.readMutex.Unlock()
+	p.readFields = append(p.readFields, name)
 }
 
 // newTestParticipant grants mockScope and one more field.
@@ -31,7 +40,7 @@ func newTestParticipant(t *testing.T, train client.TrainerFunc[string]) *testPar
 	p.Participant = client.Participant[string]{
 		Patient: c.NewPatient(protocol.NewID(), generateKey(t)), Device: c.NewDevice(deviceKey), Study: mockStudy, Trainer: train,
 		ReadField: func(name string) (string, error) {
-			p.readFields = append(p.readFields, name)
+			p.recordRead(name)
 			return "values of " + name, nil
 		},
 	}
