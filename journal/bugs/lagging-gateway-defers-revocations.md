@@ -1,7 +1,7 @@
 # A gateway whose apply lags defers revocations by 250 ms
 
 - **Status:** fixed
-- **Found by:** a model, in the [stage times of a tenfold run](../measurements/time-breakdown.md#ten-times-the-commons).
+- **Found by:** a model, in the [stage times of a tenfold run](../measurements/time-breakdown.md#a-revocation).
 - **Symptom:** In the storm, 2.0% of the revocations waited more than 245 ms outside their handshake and commit. Twice as many waited 250 to 300 ms as 200 to 250 ms.
 - **Cause:** A replica whose apply lagged by 50 ms left every new handshake pending for 250 ms, so that [its clients would hedge](../decisions/hedged-writes.md).
   But a write needs no local apply: the leader answers it. Once started, the deferred writes spent a median of 29 ms between their gateway and the leader.

@@ -101,3 +101,59 @@ The median, and the mean among the slowest 5%, in ms, at the coordinator.
 | Further attempts, after a revocation | 0 | **553** | 3 | **1,005** |
 | **Whole** | **117** | **1,023** | **545** | **4,211** |
 | Rounds that needed them, of 135 | 26 | | 45 | |
+
+## After
+
+The build is `f4d1cc50`, with [bounded retries](../decisions/bounded-retries.md), [the shorter publication](../decisions/publication-tail.md), and no deferral of writes. No run separates their gains.
+The two runs were simultaneous, each on the first eleven machines that we got. Each generator also timed 20 TCP handshakes a second with the servers, which only their kernels answer.
+
+| Run | Revocation p50, p99, longest | Publish p50, p99 | Stolen from servers, and from generators at the peak | Violations |
+| --- | --- | --- | --- | --- |
+| Commons 3 | 50 ms, **350 ms**, 2.1 s | 134 ms, 812 ms | 16, 3 and 30%; 25% | 0 |
+| Commons 4 | 96 ms, **3.3 s, 8.3 s** | 142 ms, **1.5 s** | 18, 7 and 12%; 30% | 9 cohorts that filled late, 3 of them not at all |
+
+**Neither collapsed.** In Commons 3 a survivor of the crash lost a quarter of its CPU time, and the p99 afterwards was 203 ms.
+In Commons 4 both survivors lost a sixth, and one of them had under half a core idle. The ledger kept near the offered rate, but revocations waited for up to 7.5 s in the queues of connections for a minute.
+No follower was as starved as in Commons 1, so these runs do not repeat that trigger.
+
+| Percent of the servers' cores at the peak | Computing | In the kernel | Tunnel | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commons 3 | 29 | 12 | 24 | 1 | 15 | 20 |
+| Commons 4 | 29 | 12 | 26 | 1 | 15 | 17 |
+
+| In the storm before the crash, ms | Commons 3, typical | Slowest 1% | Commons 4, typical | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| Before the successful attempt | 0.7 | 25 | 0.7 | 561 |
+| TCP handshake, the queue of connections, and the reply | 25 | 166 | 31 | 426 |
+| TLS handshake and request | 14 | 121 | 14 | 84 |
+| To the leader and back | 16 | 122 | 9 | 51 |
+| Batch and hold | 7 | 15 | 6 | 5 |
+| Replication and fsync | 17 | 38 | 13 | 23 |
+| **The whole revocation: p50, p99** | **103** | **416** | **98** | **904** |
+| One bare TCP handshake: p50, p99 | 7.5 | 66 | 9.9 | 114 |
+| **Five of those, drawn independently: p50, p99** | **52** | **166** | **70** | **457** |
+
+That phase was slower than in Commons 2, whose generators lost 8% of their time, and which had no such probe. **So we cannot exclude that the changes lengthened it.**
+
+| A publication, ms | Commons 3, typical | Slowest 5% | Commons 4, typical | Slowest 5% |
+| --- | --- | --- | --- | --- |
+| Bitmaps | 31 | 227 | 28 | 152 |
+| The first attempt's hold | 14 | 108 | 17 | 283 |
+| Sums | 19 | 132 | 15 | 91 |
+| Computing and staging | 13 | 65 | 15 | 144 |
+| Publish | 30 | 170 | 32 | 371 |
+| **Whole** | **108** | **712** | **112** | **1,063** |
+| Rounds with a further attempt, of 135 | 0 | | 2 | |
+
+### A failed setup
+
+The first tenfold setup of the new code hung after 37 million records. The cause was our patch: it added a time to `leaderRequest`, which the merging of copies compared as a whole, so a resent batch was never answered.
+That comparison now uses the request's pointer. Repeating the setup on the same ledger was about four times slower than a new one, and we abandoned it.
+
+## What stands in the way
+
+- **A revocation p99 of 50 ms cannot be shown on these machines.** Their five bare round trips take 166 ms or more at p99. The measured p99 is 2.0 to 2.5 times that.
+- The leader's own stages are not the tail. Its batch interval costs 6 ms at the median, and [saves CPU time](../decisions/replica-loop.md).
+- A hedge waits for three round trips of its first server, and for none before that server's TCP handshake ends. A stalled machine therefore looks distant. A second dial would cost every phone three packets, and was not built.
+- On 4 cores, the tunnel and the host take 40%. Two survivors then have no headroom for the storm's peak.
+- A publication waits twice for its slowest aggregator.
