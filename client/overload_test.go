@@ -57,7 +57,7 @@ func TestOneOverloadNoticeDelaysAWriteByAtMostItsAgePlusFiveSeconds(t *testing.T
 }
 
 func TestQueueNoticePostponesTheSecondConnection(t *testing.T) {
-	for closeDelay, expected := range map[time.Duration][2]float64{time.Hour: {20, 20.1}, 5 * time.Second: {5, 15}} {
+	for closeDelay, expected := range map[time.Duration][2]float64{time.Hour: {8, 8.1}, 5 * time.Second: {5, 9}} {
 		dialTimes := listDialTimes(t, 40*time.Second, func(context.Context) (net.Conn, error) {
 			local, remote := net.Pipe()
 			go func() {

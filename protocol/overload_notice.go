@@ -11,11 +11,12 @@ const (
 	overloadAlert = "\x15\x03\x03\x00\x02\x02\x31"
 	// warningAlertPrefix is a TLS record with a warning, up to its description. TLS libraries skip one before the ServerHello.
 	warningAlertPrefix = "\x15\x03\x03\x00\x02\x01"
-	maxQueueSeconds    = 60
+	// maxQueueSeconds lets a write leave a paused replica within 10 s.
+	maxQueueSeconds = 8
 )
 
 // FormatQueueNotice returns what a replica sends on a connection that stays in its queue: a TLS warning
-// whose description is holdDelay in seconds, from 1 to 60. For that time the client opens no further connection.
+// whose description is holdDelay in seconds, from 1 to 8. For that time the client opens no further connection.
 func FormatQueueNotice(holdDelay time.Duration) []byte {
 	return append([]byte(warningAlertPrefix), byte(min(max(holdDelay/time.Second, 1), maxQueueSeconds)))
 }

@@ -7,4 +7,4 @@
 - **Fix:** A full queue tells each client when to return, and a queued client opens no second connection. Lost packets slow a write, and their retransmissions end after 6 s. The first of these alone passed the case, and still collapsed after a leader crash: see [the design](../decisions/bounded-retries.md).
   At `dade5696` the case acknowledged 9,609 of 36,000, and now all.
 - **Test:** `client/overload_test.go`, `retry_schedule_test.go`, `ordinary_linux_test.go`, `test_overload.py`, and `benchmarks/overload-ledger --link-mbit 10 --rate 660`.
-- **Cost:** In a backlog, a write may wait up to 60 s at a replica that is then paused, and may sleep after the backlog has drained.
+- **Cost:** In a backlog, a write may wait up to 8 s at a replica that is then paused, and may sleep after the backlog has drained.

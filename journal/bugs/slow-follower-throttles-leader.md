@@ -25,4 +25,4 @@ One run each, side by side on 3, 3 and 4 cores, with no stolen CPU time.
 | Bounded retries, and no limit of 200 for slow commits | 351 to 679 | 75 s | Up to 6.7 |
 | **Also the bound from handshakes** | 1,263 to 1,338 | 1.1 s | Up to 2 |
 
-The last run published no version, like [other short storms](../decisions/bounded-retries.md#runs) with rounds of 30 s.
+The last run published no version, like [other short storms](../decisions/bounded-retries.md#runs) with rounds of 30 s. A later one, at `cda9b61a` with rounds of 10 s, had 1,218 to 1,328 a second and no violation.

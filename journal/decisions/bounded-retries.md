@@ -14,7 +14,7 @@ Second attempts [repeated](../bugs/duplicate-commits-sustain-backlog.md) or [can
 | --- | --- |
 | Retries follow the service rate | A full queue sends an **overload notice**: a TLS alert and a delay from `RetrySchedule`. The portal sends that schedule as `Retry-After`. |
 | A backlog holds one connection per write | On a congested link a **queue notice**, a TLS warning, postpones the second connection. One connection in 16 gets none, and shows whether the other replicas have a backlog too. |
-| Loss slows a write, and silence does not | After a notice or a late dial, a dial's timeout costs a quarter to half of the write's age. Without that evidence it may be an outage, and the write resumes at once, as before. |
+| Loss slows a write, and silence does not | After a notice or a late dial, a dial's timeout costs 1 to 2 s, which further evidence doubles. Without that evidence it may be an outage, and the write resumes at once, as before. |
 | The kernel's retries end too | Both ends give up on output that is unacknowledged for 6 s. |
 | Revocations come first | The ClientHello names the class. Bulk transfers yield at half the delay at which handshakes do. |
 | Only the own link slows handshakes | Handshakes bound the peers' delay, and replace it while no leader answers. |
@@ -29,6 +29,8 @@ Both notices are valid TLS, so an earlier library sees a failed or a slow handsh
 | Remembering answered writes at the leader | It must never answer a new command with an old result, and the case passed without it. |
 
 ## Runs
+
+**These runs precede [four regressions](../bugs/overload-rules-delay-ordinary-faults.md), whose fixes gave up much of the gain on the link:** at twice its capacity, the ledger now stalls for about a minute, and then drains.
 
     unshare --net benchmarks/overload-ledger DIRECTORY --rate N (--link-mbit 10 | --ledger-cores 1 | --fsync-ms 500 | --fault outage)
 
@@ -102,10 +104,12 @@ The majority is down during the storm, and its replicas started 10 s late on the
 
 **The tail misses the target of 80%.** Those writes sleep for a delay from the outage, or after dials that timed out.
 
+With 2,000 retries a second per core on any uncongested link, and 10 idle cores, a third run drained all 204,540 at 5,760 a second in 35 s, without a tail. That is its capacity as far as we know it.
+
 ## Limits
 
 - Libraries of 1716145b ignore the notices. A full queue no longer drops their connection requests on a congested link, so their redials cost more than before. A backlog of those clients was not measured.
 - While no replica runs, nobody can send a notice, and each write dials every 1 to 2 s.
 - Raft has no reserved share of a link without priorities. It keeps its leader only as far as these mechanisms keep the queue short.
-- A host that is paused or cut off holds the writes to which it sent a queue notice for up to 60 s.
+- A host that is paused or cut off holds the writes to which it sent a queue notice for up to 8 s.
 - The portal's schedule and the Python library have tests, and were not put under load.

@@ -16,6 +16,8 @@ const (
 	// a call by at most its age plus firstNoticeDelay, and the others by its age plus laterNoticeDelay.
 	firstNoticeDelay = 5 * time.Second
 	laterNoticeDelay = time.Minute
+	// firstCongestionAge gives delays of 1 to 2 s.
+	firstCongestionAge = 4 * time.Second
 	// A dial that takes lateDialDelay has usually lost its first connection request.
 	lateDialDelay = 900 * time.Millisecond
 )
@@ -28,7 +30,7 @@ type overloadBackoff struct {
 	// No attempt starts before retryTime, and none beside an open one before overlapTime.
 	retryTime, overlapTime time.Time
 	hasNotice              bool
-	// congestionAge is the call's age at its latest notice, late dial or unacknowledged output. A prompt dial resets it to 0.
+	// congestionAge grows with each notice, late dial or unacknowledged output, up to the call's age. A prompt dial resets it to 0.
 	congestionAge atomic.Int64
 }
 
@@ -41,7 +43,10 @@ func (b *overloadBackoff) recordDialAnswer(delay time.Duration) {
 	}
 }
 
-func (b *overloadBackoff) recordCongestion() { b.congestionAge.Store(int64(time.Since(b.startTime))) }
+// recordCongestion at most doubles congestionAge, because an outage may explain the rest of the call's age.
+func (b *overloadBackoff) recordCongestion() {
+	b.congestionAge.Store(int64(min(time.Since(b.startTime), max(firstCongestionAge, 2*time.Duration(b.congestionAge.Load())))))
+}
 
 func (b *overloadBackoff) recordFailure(result attemptResult) {
 	switch age := time.Since(b.startTime); {

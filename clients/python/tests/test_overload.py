@@ -56,7 +56,7 @@ def test_call_tries_no_server_before_the_time_of_an_overload_notice(method_name:
 
 @pytest.mark.parametrize(
     ("notice_count", "dial_seconds", "min_seconds", "max_seconds"),
-    [(1, 0, 15, 20), (2, 0, 56, 75), (0, 1, 3.75, 7.5), (0, 0.1, -15, -15)],
+    [(1, 0, 15, 20), (2, 0, 56, 75), (0, 1, 1, 2), (0, 0.1, -15, -15)],
     ids=["first notice", "second notice", "timeout after a late dial", "timeout after a prompt dial"],
 )
 def test_delay_of_a_call_that_is_15_seconds_old(
@@ -103,7 +103,7 @@ def test_queue_notice_postpones_the_next_attempt_and_may_precede_an_overload_not
                 accepted.sendall(bytes([21, 3, 3, 0, 2, 1, 20]))
                 while connection.progress_time == dial_time and time.monotonic() < deadline:
                     time.sleep(0.01)
-                assert connection.progress_time == dial_time + 20
+                assert connection.progress_time == dial_time + 8
                 accepted.sendall(bytes([21, 3, 3, 0, 2, 2, 49]) + (1500).to_bytes(4, "big"))
             assert isinstance(handshake.exception(60), ssl.SSLError)
     assert connection.retry_delay_seconds == 1.5

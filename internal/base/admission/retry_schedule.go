@@ -23,6 +23,8 @@ type RetrySchedule struct {
 	// servedCount requests were served since windowStartTime. servedPerSecond is the rate in the previous window.
 	servedCount     int
 	servedPerSecond float64
+	// minPerSecond is that of the last refusal. Another value starts a new schedule.
+	minPerSecond float64
 	// absentCount refused clients had not yet returned at lastRefusalTime.
 	absentCount                                        float64
 	windowStartTime, firstRefusalTime, lastRefusalTime time.Time
@@ -49,8 +51,9 @@ func (s *RetrySchedule) GetServiceRate(now time.Time) float64 {
 // ScheduleRetry returns the retry delay of a refused client. Those clients return at rateFactor
 // times the service rate, which must exceed 1 to keep the queue full, and at least at minPerSecond.
 func (s *RetrySchedule) ScheduleRetry(now time.Time, rateFactor, minPerSecond float64) time.Duration {
-	if now.Sub(s.lastRefusalTime) >= scheduleTimeout {
-		s.absentCount, s.firstRefusalTime = 0, now
+	// A brief congestion after an outage must not spread the whole outage's backlog at its own low rate.
+	if now.Sub(s.lastRefusalTime) >= scheduleTimeout || minPerSecond != s.minPerSecond {
+		s.absentCount, s.firstRefusalTime, s.minPerSecond = 0, now, minPerSecond
 	}
 	retriesPerSecond := max(rateFactor*s.GetServiceRate(now), minPerSecond)
 	s.absentCount, s.lastRefusalTime = 1+max(s.absentCount-retriesPerSecond*now.Sub(s.lastRefusalTime).Seconds(), 0), now

@@ -41,3 +41,15 @@ func TestRetriesOfABacklogFallToTheServiceRateAndLeaveLittleIdleTime(t *testing.
 		}
 	}
 }
+
+func TestCongestionAfterAnOutageStartsWithShortDelays(t *testing.T) {
+	var schedule RetrySchedule
+	now := time.Now()
+	for range 180_000 {
+		now = now.Add(time.Second / 3000)
+		schedule.ScheduleRetry(now, 3, 2000)
+	}
+	for range 10_000 {
+		require.LessOrEqual(t, schedule.ScheduleRetry(now, rateFactor, 25), baseMaxRetryDelay)
+	}
+}

@@ -59,8 +59,9 @@ func TestFullQueueRefusesAReadBeforeAnOlderRevocationAndNamesADelay(t *testing.T
 			return l.pending.countConnections() == len(clients)
 		}, time.Minute, time.Millisecond)
 	}
+	l.pending.pacer.RefillTokens(time.Now(), 0)
 	now := time.Now().Add(minPendingTime)
-	for i, expected := range []string{"1.04s", "1.08s"} {
+	for i, expected := range []string{"1.0005s", "1.001s"} {
 		require.True(t, l.refuseOldest(now))
 		refusal, err := io.ReadAll(clients[1+i])
 		require.NoError(t, err)

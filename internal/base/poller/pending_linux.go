@@ -33,10 +33,10 @@ const (
 	// twenty-fifth of its CPU time. Without a queue notice, which only a congested link sends, a write has two connections.
 	congestedRetryFactor = 1.25
 	defaultRetryFactor   = 3
-	// They return at least at minRetriesPerSecond. While every session waits on an uncongested link, as for a majority,
-	// idleRetriesPerCore per second apply: the later service rate is unknown, and those refusals take a tenth of a core.
-	minRetriesPerSecond = 25
-	idleRetriesPerCore  = 2000
+	// On a congested link they return at least at minRetriesPerSecond, and otherwise at defaultRetriesPerCore per second,
+	// whose refusals take a tenth of a core. The service rate of an outage says nothing of the rate afterwards.
+	minRetriesPerSecond   = 25
+	defaultRetriesPerCore = 2000
 )
 
 var errUnfoundedClaim = errors.New("connection claimed a priority that its rank does not have")
@@ -175,11 +175,9 @@ func (l *loop) refuseOldest(now time.Time) bool {
 	descriptor := class.connections[0].descriptor
 	class.connections = class.connections[1:]
 	if formatRefusal := l.config.Interactive.FormatRefusal; formatRefusal != nil && !netconn.ReadTCPState(descriptor).IsClosed {
-		rateFactor, minPerSecond := float64(defaultRetryFactor), minRetriesPerSecond
+		rateFactor, minPerSecond := float64(defaultRetryFactor), defaultRetriesPerCore*l.coreCount
 		if q.pacer.IsCongested() {
-			rateFactor = congestedRetryFactor
-		} else if l.getFreeSlotCount() <= 0 {
-			minPerSecond = idleRetriesPerCore * l.coreCount
+			rateFactor, minPerSecond = congestedRetryFactor, minRetriesPerSecond
 		}
 		sendRefusal(descriptor, formatRefusal(class.retries.ScheduleRetry(now, rateFactor, float64(minPerSecond))), q.firstBytes[:])
 	}

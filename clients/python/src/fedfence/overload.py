@@ -25,9 +25,11 @@ _FIRST_NOTICE_SECONDS = 5.0
 _LATER_NOTICE_SECONDS = 60.0
 # A dial that takes this long has usually lost its first connection request.
 _LATE_DIAL_SECONDS = 0.9
+# It gives delays of 1 to 2 s.
+_FIRST_CONGESTION_SECONDS = 4.0
 # A queue notice is a TLS warning whose description is a number of seconds.
 _WARNING_ALERT_PREFIX = bytes([21, 3, 3, 0, 2, 1])
-_MAX_HOLD_SECONDS = 60
+_MAX_HOLD_SECONDS = 8
 _RETRANSMISSION_TIMEOUT_MS = 6000
 _DELAY_SIZE = 4
 
@@ -82,13 +84,20 @@ class OverloadBackoff:
     def __init__(self) -> None:
         self._start_time = self._retry_time = self._overlap_time = time.monotonic()
         self._has_notice = False
-        # The call's age at its latest notice, late dial or unacknowledged output. A prompt dial resets it to 0.
+        # It grows with each notice, late dial or unacknowledged output. A prompt dial resets it to 0.
         self._congestion_age_seconds = 0.0
 
     def record_dial_answer(self, delay_seconds: float) -> None:
         """`delay_seconds` is the time in which a dial was accepted or refused. Any thread may call this."""
-        is_late = delay_seconds >= _LATE_DIAL_SECONDS
-        self._congestion_age_seconds = time.monotonic() - self._start_time if is_late else 0.0
+        if delay_seconds >= _LATE_DIAL_SECONDS:
+            self._record_congestion()
+        else:
+            self._congestion_age_seconds = 0.0
+
+    def _record_congestion(self) -> None:
+        """At most double the measure, because an outage may explain the rest of the call's age."""
+        max_seconds = max(_FIRST_CONGESTION_SECONDS, 2 * self._congestion_age_seconds)
+        self._congestion_age_seconds = min(time.monotonic() - self._start_time, max_seconds)
 
     def record_failure(
         self,
@@ -102,7 +111,7 @@ class OverloadBackoff:
         now, delay_seconds = time.monotonic(), notice_seconds
         age_seconds = now - self._start_time
         if notice_seconds or hold_seconds or lost_output:
-            self._congestion_age_seconds = age_seconds
+            self._record_congestion()
         if notice_seconds:
             max_seconds = age_seconds + (_LATER_NOTICE_SECONDS if self._has_notice else _FIRST_NOTICE_SECONDS)
             self._has_notice = True
