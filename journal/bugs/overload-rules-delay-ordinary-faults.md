@@ -18,7 +18,8 @@
   | Eight times the longest wait, at most 60 s | 214 | None | 196 s |
   | The drain time, at most 60 s | 184 and 183 | None | 206 and 212 s |
   | At most 25 s | 140 | 30 s | 225 s |
-  | **At most 8 s** | 78 | 65 s | 265 s |
+  | At most 8 s | 78 | 65 s | 265 s |
+  | **Also the doubling rule**, with 13 violations | 78 | 75 s | 275 s |
 
   A late revocation after an ordinary fault was judged worse than that. A renewed hold would cost 139 bytes per write and renewal, and OpenSSL accepts only four warnings.
   At four times the capacity, the weaker backoff lengthened the time without a leader after the storm from 50 s to 90, 100 and 150 s. Two of those runs ended with 6,302 and 9,034 writes unacknowledged. They preceded the doubling rule, which is weaker still.
