@@ -149,6 +149,11 @@ That phase was slower than in Commons 2, whose generators lost 8% of their time,
 
 The first tenfold setup of the new code hung after 37 million records. The cause was our patch: it added a time to `leaderRequest`, which the merging of copies compared as a whole, so a resent batch was never answered.
 That comparison now uses the request's pointer. Repeating the setup on the same ledger was about four times slower than a new one, and we abandoned it.
+A second setup began too late for its run to be recorded here, so **the tables have no tenfold run of the new code.**
+
+### One machine
+
+At `09a17a76`, on 20 cores beside a test run on the other 12, one run each passed. In `majority_outage.json` the longest write took 1.9 s, and `aggregator_loss.json` had a revocation p99 of 17 ms.
 
 ## What stands in the way
 
