@@ -149,11 +149,45 @@ That phase was slower than in Commons 2, whose generators lost 8% of their time,
 
 The first tenfold setup of the new code hung after 37 million records. The cause was our patch: it added a time to `leaderRequest`, which the merging of copies compared as a whole, so a resent batch was never answered.
 That comparison now uses the request's pointer. Repeating the setup on the same ledger was about four times slower than a new one, and we abandoned it.
-A second setup began too late for its run to be recorded here, so **the tables have no tenfold run of the new code.**
+
+### Ten times the load
+
+The build is `65bf56fe`, in one run on larger machines: 3 voters of 8 cores, 13 gateways of 6, and 60 aggregators of 3. **Two of the gateways were down throughout.** They had lagged in the setup, and did not open their logs of 5.0 and 1.9 GB at the restart.
+
+| Revocation p50, p99, longest | Audit p99 | Publish p50, p99 | Rounds with a further attempt | Updates per CPU second | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 50 ms, **1,297 ms, 12.4 s** | **8.6 s** | 432 ms, **1,081 ms** | 0 | 540 | 0 |
+
+It did not collapse, and every round was on time. The publication's tail fell from 5.1 s, but **the revocations' tail rose from 462 ms.**
+
+| Phase | Half of the machines | 90% | The last |
+| --- | --- | --- | --- |
+| Loading the view | 21 s | 31 s | 33 s |
+| A round's bitmaps, in the median round | 21 ms | 32 ms | 112 ms |
+| Its sums | 19 ms | 31 ms | 87 ms |
+
+| Percent of the cores at the peak | Computing | In the kernel | Tunnel | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Voters | 11 | 3 | 8 | 1 | 11 | 66 |
+| Gateways | 28 | 6 | 15 | 2 | 19, and 67 of one | 30 |
+| Aggregators | 13 | 5 | 28 | 0 | 12 | 41 |
+
+| A revocation, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| Before the successful attempt | 0 | **1,903** |
+| TCP handshake, the queue of connections, and the reply | 10.9 | 528 |
+| TLS handshake and request | 6.4 | 38 |
+| To the leader and back | 6.7 | 27 |
+| Waiting for the batch | 5.6 | 4.6 |
+| Replication and fsync | 5.9 | 8.8 |
+| Apply | 2.1 | 3 |
+
+Five bare round trips took 1.1 s at p99. The run does not separate the starved gateways from the clients' new backoff, which is a suspect for the earlier attempts' 1.9 s.
 
 ### One machine
 
 At `09a17a76`, on 20 cores beside a test run on the other 12, one run each passed. In `majority_outage.json` the longest write took 1.9 s, and `aggregator_loss.json` had a revocation p99 of 17 ms.
+At `85f26b99`, on 22 cores without steal time, one run of the unchanged `commons_sites.json` passed, with a publish p99 of 853 ms and a revocation p99 of 228 ms.
 
 ## What stands in the way
 
