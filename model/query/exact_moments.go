@@ -27,7 +27,7 @@ func (c Column) computeUnitExponent() int {
 func (c Column) appendExactMoments(values []float64, cells []string) []float64 {
 	var sum, squareSum, units big.Int
 	for _, cell := range cells {
-		if value, isNumber := protocol.ParseCellNumber(cell); isNumber {
+		if value, isNumber := protocol.ParseCellNumber(cell); isNumber && !c.excludesValue(value, RecordLimit{}) {
 			new(big.Float).SetMantExp(big.NewFloat(value), -c.computeUnitExponent()).Int(&units)
 			sum.Add(&sum, &units)
 			squareSum.Add(&squareSum, units.Mul(&units, &units))

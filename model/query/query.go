@@ -141,6 +141,9 @@ func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, e
 	if grouped, isGrouped := definition.(*Subgroups); isGrouped && grouped.Evaluation != nil {
 		grouped.Evaluation.IsDetailed = true
 	}
+	if statistics, isStatistics := definition.(*Statistics); isStatistics {
+		statistics.decodeDeclaredRanges()
+	}
 	if err := definition.validateFields(); err != nil {
 		return nil, fmt.Errorf("query definition: %w", err)
 	}
@@ -148,13 +151,6 @@ func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, e
 		return nil, fmt.Errorf("query definition has %d values, expected %d", count, valueCount)
 	}
 	return definition, nil
-}
-
-// HasUnlimitedRecordCount reports whether query, which may be nil, has a known definition without a RecordLimit.
-// The first value of an answer is then the number of records that the device reports.
-func HasUnlimitedRecordCount(query *fedfencev1.Query) bool {
-	definition, err := ParseDefinition(query.GetKind(), query.GetDefinition(), int(query.GetValueCount()))
-	return err == nil && !definition.getRecordLimit().isBounded()
 }
 
 // RecordLimit bounds the influence of one device, as a private study requires.

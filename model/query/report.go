@@ -170,6 +170,12 @@ func (r *Report) ListNotes() []string {
 	} else if r.isBounded() {
 		notes = append(notes, fmt.Sprintf("A device's records count as at most %d, and values are clamped to their ranges.", r.MaxRecordCount))
 	}
+	for _, column := range r.Columns {
+		if column.OutOfRangeCount > 0 {
+			notes = append(notes, fmt.Sprintf("Values of %q beyond its range: %.0f. They count as missing, and in the first or the last bin. A wider range includes them.",
+				column.Name, column.OutOfRangeCount))
+		}
+	}
 	shares := slices.Clone(r.ClampedShares)
 	for _, group := range r.Groups {
 		for _, share := range group.ClampedShares {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,6 +43,35 @@ type Column struct {
 	// BinCount divides Range into equal bins. The first and the last also count the values beyond it.
 	BinCount   int      `json:"bins,omitzero"`
 	Categories []string `json:"categories,omitempty"`
+	// HasDeclaredRange makes a number beyond Range missing, unless a RecordLimit clamps it. It still counts in a bin,
+	// so with a positive BinCount the sums show how many there are.
+	HasDeclaredRange bool `json:"-"`
+}
+
+// MarshalJSON encodes HasDeclaredRange as an empty list of categories. Released devices read that
+// as an ordinary numeric column, whereas they would skip a query with a new key or kind.
+func (c Column) MarshalJSON() ([]byte, error) {
+	type plainColumn Column
+	if !c.HasDeclaredRange || !c.isNumeric() {
+		return json.Marshal(plainColumn(c))
+	}
+	return json.Marshal(struct {
+		plainColumn
+		Categories []string `json:"categories"`
+	}{plainColumn(c), []string{}})
+}
+
+// decodeDeclaredRanges is the inverse of Column.MarshalJSON.
+func (s *Statistics) decodeDeclaredRanges() {
+	for i, column := range s.Columns {
+		if column.Categories != nil && column.isNumeric() {
+			s.Columns[i].Categories, s.Columns[i].HasDeclaredRange = nil, true
+		}
+	}
+}
+
+func (c Column) excludesValue(value float64, limit RecordLimit) bool {
+	return c.HasDeclaredRange && !limit.isBounded() && value != c.clampValue(value)
 }
 
 // GetKind implements Definition.
@@ -181,13 +211,17 @@ func (c Column) addCell(sums []float64, cell string, limit RecordLimit) {
 		// An index of -1 selects otherCategoryIndex.
 		sums[firstCategoryIndex+categoryIndex]++
 	default:
+		if c.BinCount > 0 {
+			sums[firstBinIndex+c.findBin(value)]++
+		}
+		if c.excludesValue(value, limit) {
+			sums[missingIndex]++
+			return
+		}
 		// The second moment has the range [-1, 1] too, which halves its noise.
 		normalized := c.normalizeValue(value, limit)
 		sums[firstMomentIndex] += normalized
 		sums[secondMomentIndex] += 2*normalized*normalized - 1
-		if c.BinCount > 0 {
-			sums[firstBinIndex+c.findBin(value)]++
-		}
 	}
 }
 
@@ -201,6 +235,8 @@ func (c Column) findBin(value float64) int {
 type ColumnSummary struct {
 	Name         string   `json:"name"`
 	MissingCount Estimate `json:"missing_count"`
+	// OutOfRangeCount is the part of MissingCount that is beyond a declared range. The first and the last of Bins count it too.
+	OutOfRangeCount float64 `json:"out_of_range_count,omitzero"`
 	// Mean and Deviation, that of the population, are nil for a categorical column, or if too few records have a value.
 	Mean      *Estimate `json:"mean"`
 	Deviation *Estimate `json:"deviation"`
@@ -212,6 +248,9 @@ func (s *Statistics) fillReport(report *Report, recordCount noisySum, sums []noi
 	for _, column := range s.Columns {
 		summary := ColumnSummary{Name: column.Name, MissingCount: *sums[missingIndex].estimatePart(recordCount), Bins: column.listBins(sums, recordCount)}
 		count := countPresentValues(recordCount, sums)
+		if column.HasDeclaredRange && !s.isBounded() && column.BinCount > 0 {
+			summary.OutOfRangeCount = max(0, math.Round(addSums(sums[firstBinIndex:column.countValues()]...).value-count.value))
+		}
 		if summary.Mean, summary.Deviation, _ = s.summarizeMoments(column, sums, count); summary.Mean != nil && count.variance > 0 {
 			summary.Deviation = summary.Deviation.coverInterval(column.findDeviationInterval(sums, count))
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 var updatesVectors = flag.Bool("update", false, "rewrite testdata/vectors.jsonl")
@@ -40,6 +42,10 @@ func TestVectorsEqualThoseThatDevicesShare(t *testing.T) {
 			}
 			definitions = append(definitions, r)
 		}
+		definitions = append(definitions, &Statistics{RecordLimit: limit, Columns: []Column{
+			{Name: "age", Range: Range{0, 120}, BinCount: 2, HasDeclaredRange: true}, site,
+			{Name: "time", Range: Range{0, 4096}, BinCount: 1, HasDeclaredRange: true},
+		}})
 		for _, definition := range definitions {
 			encoded, err := EncodeDefinition(definition)
 			require.NoError(t, err)
@@ -53,6 +59,10 @@ func TestVectorsEqualThoseThatDevicesShare(t *testing.T) {
 				values, err = d.ComputeValues(cellsByColumn)
 			}
 			require.NoError(t, err)
+			format := tensor.NewQueryFormat(len(values), 0)
+			payload, err := tensor.EncodeQueryValues(values, false)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, NewAnswerChecker(encoded, format).MeasureAnswer([][]byte{payload}), float32(0), encoded.GetKind())
 			for i, value := range values {
 				values[i], _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', 9, 64), 64)
 			}

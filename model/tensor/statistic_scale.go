@@ -22,14 +22,28 @@ func (m *Model) ListStatisticScales() (scales []float64) {
 // MeasureStatistics returns the largest change of a statistic in a plain or compact payload, in multiples of its scale.
 // It measures the first len(scales) statistics, of at most StatisticCount.
 func (f UpdateFormat) MeasureStatistics(parts [][]byte, scales []float64) (magnitude float64) {
+	digits := f.readDigits(parts)
+	for i, scale := range scales {
+		magnitude = max(magnitude, math.Abs(combineDigits(digits[digitCount*i:]))/scale)
+	}
+	return magnitude
+}
+
+// DecodeStatistics returns the statistics of a plain or compact payload. In a query without privacy, they are the device's vector.
+func (f UpdateFormat) DecodeStatistics(parts [][]byte) []float64 {
+	digits, values := f.readDigits(parts), make([]float64, f.StatisticCount)
+	for i := range values {
+		values[i] = combineDigits(digits[digitCount*i:])
+	}
+	return values
+}
+
+func (f UpdateFormat) readDigits(parts [][]byte) Sum {
 	digits := make(Sum, digitCount*f.StatisticCount)
 	for index, values := range f.iterateValues(parts) {
 		if index >= f.ParameterCount {
 			digits[index-f.ParameterCount:][:len(values)/quantizedSize].AddUpdate(values, 1)
 		}
 	}
-	for i, scale := range scales {
-		magnitude = max(magnitude, math.Abs(combineDigits(digits[digitCount*i:]))/scale)
-	}
-	return magnitude
+	return digits
 }

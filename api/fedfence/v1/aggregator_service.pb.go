@@ -689,7 +689,7 @@ type CollectResponse struct {
 	// The sum of the magnitudes of those indicators. It is never a difference. An aggregator of 1716145b omits it.
 	IndicatorMagnitude *int64 `protobuf:"varint,150,opt,name=indicator_magnitude,json=indicatorMagnitude,proto3,oneof" json:"indicator_magnitude,omitempty"`
 	// By mandate index, the positive record count of each accepted answer that is not excluded.
-	// Empty unless the round is a query without privacy and without max_records.
+	// It is -1 for an impossible answer. Empty unless the round is a query without privacy. With max_records, it has only those of -1.
 	RecordCounts map[uint32]float32 `protobuf:"bytes,34,rep,name=record_counts,json=recordCounts,proto3" json:"record_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
 	// Mandates whose download was late or whose upload began, and whose update has not arrived here.
 	UnfinishedTransfers []byte `protobuf:"bytes,35,opt,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinished_transfers,omitempty"`

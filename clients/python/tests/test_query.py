@@ -59,6 +59,15 @@ def test_statistics_standardize_the_evaluation_of_a_flower_client(cluster, patie
     assert [item["value"] for item in estimates] == pytest.approx([7, 3, 4], rel=1e-12)
 
 
+def test_value_beyond_a_declared_range_is_missing_and_reported(cluster, patient):
+    study = cluster.create_study({"weights": [3.0]}, paused=True)
+    patient.grant_consent(study)
+    participant = Participant(patient, study, pytest.fail, pytest.fail, read_records=lambda _: {"x": [40, 60, 1.6e6]})
+    (column,) = run_query(cluster, study, participant, "statistics", "--column=x=0:120", "--bins=0")["columns"]
+    assert column["mean"]["value"] == pytest.approx(50)
+    assert column["missing_count"]["value"] == column["out_of_range_count"] == 1
+
+
 def test_deviation_is_exact_in_a_wide_range(cluster, patient):
     study = cluster.create_study({"weights": [3.0]}, paused=True)
     patient.grant_consent(study)

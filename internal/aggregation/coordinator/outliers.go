@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -27,10 +28,14 @@ const (
 // updateOutliers reports whether the outliers have changed. They depend on no update that lacks consent.
 func (c *collection) updateOutliers() bool {
 	var changes []*fedfencev1.StatisticChange
-	taken, recordCounts := roaring.Or(c.uncovered, c.surplus), make(map[uint32]float32)
+	taken, recordCounts, impossibleAnswers := roaring.Or(c.uncovered, c.surplus), make(map[uint32]float32), roaring.New()
 	for _, p := range c.partials {
 		for mandate, count := range p.response.GetRecordCounts() {
-			if taken.CheckedAdd(mandate) {
+			switch {
+			case !taken.CheckedAdd(mandate):
+			case count == query.ImpossibleRecordCount:
+				impossibleAnswers.Add(mandate)
+			default:
 				recordCounts[mandate] = count
 			}
 		}
@@ -41,7 +46,7 @@ func (c *collection) updateOutliers() bool {
 		}
 	}
 	previous, maxShare := c.outliers, tensor.GetMaxWeightShare(c.study.GetConfig())
-	c.outliers = roaring.Or(findOutliers(changes, maxShare), findRecordCountOutliers(recordCounts, maxShare))
+	c.outliers = roaring.FastOr(impossibleAnswers, findOutliers(changes, maxShare), findRecordCountOutliers(recordCounts, maxShare))
 	return !c.outliers.Equals(previous)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
 // newChanges returns the change of mandate 0, followed by typicalCount changes of weight 1.
@@ -45,6 +46,13 @@ func TestExcludedUpdatesDoNotDecideTheOutliers(t *testing.T) {
 	c.uncovered.Add(2)
 	require.True(t, c.updateOutliers())
 	require.True(t, c.outliers.IsEmpty())
+}
+
+func TestImpossibleAnswerIsAnOutlierAtAnyWeightShare(t *testing.T) {
+	c := newCollection(nil, &fedfencev1.Study{Config: &fedfencev1.RoundConfig{MaxWeightShare: 1}}, view.Presence{})
+	c.partials = []partialAggregate{{response: &fedfencev1.CollectResponse{RecordCounts: map[uint32]float32{0: 10, 1: query.ImpossibleRecordCount}}}}
+	require.True(t, c.updateOutliers())
+	require.Equal(t, []uint32{1}, c.outliers.ToArray())
 }
 
 func TestAnswerWithADominantRecordCountIsAnOutlier(t *testing.T) {

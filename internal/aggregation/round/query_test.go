@@ -49,17 +49,20 @@ func (f *fixture) openChangedRound(change func(*fedfencev1.Study)) {
 	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
 }
 
-func TestShareHasThePositiveRecordCountsOfAnUnlimitedQuery(t *testing.T) {
-	for maxRecordCount, expected := range map[uint32]map[uint32]float32{0: {0: 10, 2: 1e6}, 50: nil} {
+func TestShareHasTheUnlimitedRecordCountsAndTheImpossibleAnswers(t *testing.T) {
+	for maxRecordCount, expected := range map[uint32]map[uint32]float32{0: {0: 10, 2: 1e6, 4: query.ImpossibleRecordCount}, 50: {4: query.ImpossibleRecordCount}} {
 		evaluation := &query.Evaluation{Metrics: []query.Metric{{Name: "loss", Range: query.Range{Max: 1}}}}
 		evaluation.MaxRecordCount = maxRecordCount
 		encoded, err := query.EncodeDefinition(evaluation)
 		require.NoError(t, err)
 		f := newSmallFixture(t)
 		f.openChangedRound(func(study *fedfencev1.Study) { study.LastRound.Query = encoded })
-		for mandate, count := range []int{10, 0, 1e6, 7} {
+		for mandate, count := range []int{10, 0, 1e6, 7, 3} {
 			values, err := evaluation.ComputeValues(query.Scores{RecordCount: count, Metrics: map[string]float64{"loss": 5}})
 			require.NoError(t, err)
+			if mandate == 4 {
+				values[0] = -values[0]
+			}
 			upload := f.newTicketedUpload(uint32(mandate), 1, 0)
 			upload.QueryKind = encoded.GetKind()
 			upload.Payload, err = tensor.EncodeQueryValues(values, false)

@@ -27,8 +27,8 @@ type round struct {
 	coverage       consent.Round
 	parameterCount int
 	format         tensor.UpdateFormat
-	// hasUnlimitedRecordCounts is set for a query in which nothing bounds the records that a device reports.
-	hasUnlimitedRecordCounts bool
+	// answerChecker is set for a known query without privacy.
+	answerChecker *query.AnswerChecker
 	// task and roundedTask, which is for protocol.EncodingRoundedModels, are nil until a selection needs them.
 	task, roundedTask atomic.Pointer[[]byte]
 	// taskMutex is held while a task is encoded, which must not delay the consent stream.
@@ -100,7 +100,7 @@ type update struct {
 	scaleExponent uint8
 	indicator     int16
 	checksum      uint32
-	// statisticMagnitude is the magnitude of the update's StatisticChange, or the unlimited record count of an answer.
+	// statisticMagnitude is the magnitude of the update's StatisticChange, or the result of AnswerChecker.MeasureAnswer.
 	statisticMagnitude float32
 }
 
@@ -109,7 +109,7 @@ func newRound(study *fedfencev1.Study, aggregatorName string, log *retention.Log
 	return &round{
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), tally: roundcount.NewJournal(aggregatorName),
-		format: format, hasUnlimitedRecordCounts: format.Charge == 0 && query.HasUnlimitedRecordCount(study.GetLastRound().GetQuery()),
+		format: format, answerChecker: query.NewAnswerChecker(study.GetLastRound().GetQuery(), format),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
 		unfinishedTransfers: new(transferSet), collected: roaring.New(), acceptedElsewhere: roaring.New(), supplied: roaring.New(),
 	}

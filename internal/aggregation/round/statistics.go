@@ -17,8 +17,8 @@ func (r *round) hasUnclippedStatistics() bool {
 
 // measureStatistics returns the statisticMagnitude of a payload, or 0 in a round without one.
 func (a *Aggregator) measureStatistics(r *round, payloadParts [][]byte) (float32, error) {
-	if r.hasUnlimitedRecordCounts {
-		return float32(r.format.MeasureStatistics(payloadParts, []float64{1})), nil
+	if r.answerChecker != nil {
+		return r.answerChecker.MeasureAnswer(payloadParts), nil
 	}
 	if !r.hasUnclippedStatistics() {
 		return 0, nil
@@ -63,12 +63,12 @@ func (r *round) listStatisticChangesLocked() (changes []*fedfencev1.StatisticCha
 }
 
 func (r *round) listRecordCountsLocked() map[uint32]float32 {
-	if !r.hasUnlimitedRecordCounts {
+	if r.answerChecker == nil {
 		return nil
 	}
 	counts := make(map[uint32]float32)
 	for mandate := range roaring.Values(r.contributors) {
-		if count := r.updates[mandate].statisticMagnitude; count > 0 {
+		if count := r.updates[mandate].statisticMagnitude; count != 0 {
 			counts[mandate] = count
 		}
 	}

@@ -50,6 +50,10 @@ func (f *statisticsFlags) planQuery(head studyHead, options queryOptions) (query
 		if len(column.Categories) == 0 {
 			columns[i].BinCount = f.binCount
 		}
+		// The bins count the values beyond a declared range. A RecordLimit clamps them instead.
+		if columns[i].HasDeclaredRange = column.HasDeclaredRange && options.MaxRecordCount == 0; columns[i].HasDeclaredRange {
+			columns[i].BinCount = cmp.Or(f.binCount, 1)
+		}
 	}
 	if f.standardizes {
 		if err := checkStandardizedColumns(head.metadata, columns); err != nil {
@@ -85,7 +89,7 @@ func parseColumn(flagName, text string, spec *train.Spec) (query.Column, error) 
 		}
 	}
 	if bounds, isRange := parseRange(values); isRange {
-		if column.Range = bounds; spec != nil {
+		if column.Range, column.HasDeclaredRange = bounds, true; spec != nil {
 			return column, spec.CheckNumericColumn(column.Name)
 		}
 	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), cells.CleanText); len(column.Categories) < 2 {

@@ -31,7 +31,7 @@ func acceptUploads(study *fedfencev1.Study, parent []byte, indexes []uint32, upl
 	if err != nil {
 		return nil, err
 	}
-	scales, hasUnlimitedRecordCounts := model.ListStatisticScales(), format.Charge == 0 && query.HasUnlimitedRecordCount(pending)
+	scales, answerChecker := model.ListStatisticScales(), query.NewAnswerChecker(pending, format)
 	for i, upload := range uploads {
 		if upload.Failure != "" {
 			result.FailureCount, result.FirstFailure = result.FailureCount+1, cmp.Or(result.FirstFailure, upload.Failure)
@@ -52,9 +52,9 @@ func acceptUploads(study *fedfencev1.Study, parent []byte, indexes []uint32, upl
 		if isClipped {
 			s.clipped.Add(index)
 		}
-		if hasUnlimitedRecordCounts {
-			if count := format.MeasureStatistics(parts, []float64{1}); count > 0 {
-				s.recordCounts[index] = float32(count)
+		if answerChecker != nil {
+			if count := answerChecker.MeasureAnswer(parts); count != 0 {
+				s.recordCounts[index] = count
 			}
 		} else if format.StatisticCount > 0 && pending == nil {
 			magnitude := float32(format.MeasureStatistics(parts, scales))

@@ -12,7 +12,7 @@ type QueryConditions struct {
 	Standardizes bool `json:"standardizes"`
 	// UsesTrainingRecords marks the evaluation of a built-in model that holds no records out.
 	UsesTrainingRecords bool `json:"uses_training_records"`
-	// OutlierCount is the number of answers that were left out for their record counts.
+	// OutlierCount is the number of answers that were left out for their record counts, or for impossible sums.
 	OutlierCount uint32 `json:"outlier_count"`
 }
 
@@ -29,7 +29,7 @@ func (c QueryConditions) ListResultNotes(report *query.Report) []string {
 	notes := report.ListNotes()
 	if c.OutlierCount > 0 {
 		notes = append(notes, fmt.Sprintf(
-			"Devices left out for reporting far more records than the others: %d. --max-records includes them with a limited weight.", c.OutlierCount))
+			"Devices left out for reporting far more records than the others, or sums beyond a declared range: %d. --max-records limits their weights and clamps their values instead.", c.OutlierCount))
 	}
 	if c.Standardizes {
 		notes = append(notes, "Devices standardize the numeric columns with these figures.")

@@ -65,6 +65,10 @@ class Metric(Variable):
 class Column(Variable):
     bins: int = 0
     categories: Sequence[str] = ()
+    has_declared_range: bool = False
+
+    def _excludes_value(self, value: float, max_records: int) -> bool:
+        return self.has_declared_range and not max_records and value != self.clamp_value(value)
 
     def is_valid(self) -> bool:
         if self.categories:
@@ -86,9 +90,12 @@ class Column(Variable):
                     raise InvalidDataError(f"column {self.name!r}: {build_number_error(cell)}")
                 sums[MISSING_INDEX] += 1
             else:
-                normalized = self.normalize_value(value, max_records)
-                sums[FIRST_MOMENT_INDEX] += normalized
-                sums[SECOND_MOMENT_INDEX] += 2 * normalized * normalized - 1
+                if self._excludes_value(value, max_records):
+                    sums[MISSING_INDEX] += 1
+                else:
+                    normalized = self.normalize_value(value, max_records)
+                    sums[FIRST_MOMENT_INDEX] += normalized
+                    sums[SECOND_MOMENT_INDEX] += 2 * normalized * normalized - 1
                 if self.bins:
                     position = (self.clamp_value(value) - self.min) / (self.max - self.min) * self.bins
                     sums[_FIRST_BIN_INDEX + min(int(position + _BIN_EDGE_TOLERANCE), self.bins - 1)] += 1
@@ -99,7 +106,8 @@ class Column(Variable):
 
     def encode_exact_moments(self, cells: Iterable[Any]) -> list[float]:
         unit = self._compute_unit()
-        integers = [int(Fraction(value) / unit) for cell in cells if (value := parse_number(cell)) is not None]
+        values = [value for cell in cells if (value := parse_number(cell)) is not None]
+        integers = [int(Fraction(value) / unit) for value in values if not self._excludes_value(value, 0)]
         square_sum = sum(integer * integer for integer in integers)
         return _split_limbs(sum(integers), _SUM_LIMB_COUNT) + _split_limbs(square_sum, 2 * _SUM_LIMB_COUNT)
 
@@ -236,7 +244,9 @@ def _build_query(kind: str, fields: dict[str, Any]) -> Query:
         if key in fields:
             fields[key] = build_value(**fields[key])
     if kind in {"statistics/1", "statistics/2"}:
-        return Statistics([Column(**column) for column in fields.pop("columns")], int(kind[-1]), **fields)
+        # An empty list of categories marks a declared range.
+        columns = [Column(**item, has_declared_range=item.get("categories") == []) for item in fields.pop("columns")]
+        return Statistics(columns, int(kind[-1]), **fields)
     if kind in {"evaluation/1", "evaluation/2"}:
         return _parse_evaluation(fields, int(kind[-1]))
     if kind == "evaluation/3":
