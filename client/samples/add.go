@@ -82,7 +82,7 @@ func (s *Store) NeedsCode(code string) bool {
 func (s *Store) NeedsSample(code string, end time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.needsDay(code, getDay(end))
+	return s.needsDay(code, getDay(end)) || code == sleepCode && s.needsDay(code, getDay(end.Add(eveningDuration)))
 }
 
 // needsDay accepts tomorrow, which may have begun in the sample's time zone.
@@ -96,7 +96,7 @@ func newEntry(code string, start, end time.Time, value float64) entry {
 		return entry{value: value}
 	}
 	_, offsetSeconds := end.Zone()
-	return entry{startMs: start.UnixMilli(), endMs: end.UnixMilli(), value: value, offsetSeconds: offsetSeconds % (millisecondsPerDay / 1000)}
+	return entry{startMs: start.UnixMilli(), endMs: end.UnixMilli(), value: value, offsetSeconds: offsetSeconds % (millisecondsPerDay / 1000)}.shiftEveningSleep(code)
 }
 
 func (s *Store) addEntry(code string, start, end time.Time, value float64, content detail) (err error) {

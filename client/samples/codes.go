@@ -12,6 +12,8 @@ const (
 	ECGClassificationCode = "8601-7"
 )
 
+const sleepCode = "93832-4"
+
 // Kind describes a common LOINC code. Terms may use any other code too.
 type Kind struct {
 	// Name can replace the code in a study file. Unit is the default there, and is empty for a text.
@@ -48,7 +50,7 @@ var Kinds = []Kind{
 	{Name: "walking_distance", Code: "55430-3", Unit: "km", HealthKitType: "DistanceWalkingRunning", IsCumulative: true},
 	{Name: "active_energy", Code: "41981-2", Unit: "kcal", HealthKitType: "ActiveEnergyBurned", IsCumulative: true},
 	{Name: "exercise_time", Code: "55411-3", Unit: "min", HealthKitType: "AppleExerciseTime", IsCumulative: true},
-	{Name: "sleep", Code: "93832-4", Unit: "h", IsCumulative: true},
+	{Name: "sleep", Code: sleepCode, Unit: "h", IsCumulative: true},
 	{Name: "ecg", Code: ECGCode, Unit: "uV"},
 	{Name: "ecg_classification", Code: ECGClassificationCode},
 	{Name: "birth_date", Code: "21112-8"},

@@ -6,7 +6,11 @@ import (
 	"time"
 )
 
-const millisecondsPerDay = 24 * 60 * 60 * 1000
+const (
+	millisecondsPerDay = 24 * 60 * 60 * 1000
+	// eveningDuration is the time before midnight from which sleep belongs to the next day.
+	eveningDuration = 6 * time.Hour
+)
 
 // day is a calendar date, as the number of days since 1970-01-01.
 type day int
@@ -28,7 +32,7 @@ func (d day) getMidnight() time.Time { return time.UnixMilli(int64(d) * millisec
 type entry struct {
 	startMs, endMs int64
 	value          float64
-	// offsetSeconds is the UTC offset of the end. It is no part of the entry's identity.
+	// offsetSeconds is the UTC offset of the end, after shiftEveningSleep. It is no part of the entry's identity.
 	offsetSeconds int
 	detail        *detail
 }
@@ -42,6 +46,16 @@ type detail struct {
 // getDay returns the local date on which the entry ends. An interval that ends at midnight belongs to the day before.
 func (e entry) getDay() day {
 	return convertToDay(max(e.startMs, e.endMs-1) + 1000*int64(e.offsetSeconds))
+}
+
+// shiftEveningSleep returns a copy whose getDay is the next day, if the entry is a stage of sleep within the evening.
+// A night's stages would otherwise count as two days.
+func (e entry) shiftEveningSleep(code string) entry {
+	midnightMs := int64(e.getDay()+1)*millisecondsPerDay - 1000*int64(e.offsetSeconds)
+	if code == sleepCode && e.startMs < e.endMs && e.startMs >= midnightMs-eveningDuration.Milliseconds() {
+		e.offsetSeconds += int(eveningDuration.Seconds())
+	}
+	return e
 }
 
 func compareTimes(a, b entry) int {

@@ -61,7 +61,7 @@ var (
 	// aliases are the spellings of HealthKit and of hospitals' systems that have no other meaning in UCUM.
 	aliases = map[string]string{
 		"count": "", "beat": "", "beats": "", "breaths": "", "steps": "", "minute": "min", "hr": "h", "bpm": "/min", "mmHg": "mm[Hg]", "Cal": "[Cal]",
-		"lb": "[lb_av]", "lbs": "[lb_av]", "oz": "[oz_av]", "in": "[in_i]", "ft": "[ft_i]", "yd": "[yd_i]", "mi": "[mi_i]",
+		"lb": "[lb_av]", "lbs": "[lb_av]", "oz": "[oz_av]", "st": "[stone_av]", "in": "[in_i]", "ft": "[ft_i]", "yd": "[yd_i]", "mi": "[mi_i]",
 		"degC": "Cel", "°C": "Cel", "degF": "[degF]", "°F": "[degF]",
 	}
 	microSigns        = strings.NewReplacer("\u00b5", "u", "\u03bc", "u")

@@ -1,0 +1,21 @@
+package samples
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStagesOfOneNightCountOnTheDayOnWhichItEnds(t *testing.T) {
+	s := beginTestStore(t, t.TempDir(), newTerms(1, newSource(sleepCode, "daily_sum", 5), newSource(sleepCode, "sum", 5), newSource(sleepCode, "sum", 1)))
+	require.True(t, s.NeedsSample(sleepCode, parseTime("25T23:30+07:00")))
+	// The windows end on March 30, so the first night begins before them, and the last has not ended in them.
+	for _, night := range [][2]string{{"25", "26"}, {"27", "28"}, {"30", "31"}} {
+		s.add(sleepCode, night[0]+"T22:30+07:00", night[0]+"T23:30+07:00", 1, "h")
+		s.add(sleepCode, night[0]+"T23:30+07:00", night[1]+"T00:00+07:00", 0.5, "h")
+		s.add(sleepCode, night[1]+"T00:00+07:00", night[1]+"T06:30+07:00", 6.5, "h")
+	}
+	// A total for a whole day stays on that day.
+	s.add(sleepCode, "29T00:00+07:00", "30T00:00+07:00", 8, "h")
+	require.Equal(t, [][]string{{"8", "24", ""}}, s.readRows())
+}

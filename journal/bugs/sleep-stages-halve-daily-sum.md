@@ -1,0 +1,9 @@
+# Three nights of 8 h gave a sleep `daily_sum` of 4 h
+
+- **Status:** fixed
+- **Found by:** An independent tester, a model.
+- **Symptom:** With stages from 22:30 to 06:30, each run of n nights was divided by n + 1 days.
+- **Cause:** Each stage belonged to the date of its own end, so the evening counted as a day with a sample.
+- **Fix:** A stage that begins from 18:00 on belongs to the next date. The store adds six hours to its UTC offset.
+- **Test:** `TestStagesOfOneNightCountOnTheDayOnWhichItEnds`.
+- **Cost:** Stages that are already stored can keep their date until they leave the window.
