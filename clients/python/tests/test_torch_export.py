@@ -45,6 +45,16 @@ def add_residual(x, layer):
     return nn.functional.dropout(branch.relu_()) if layer.training else branch.relu_()
 
 
+def call_without_gradients(x, layer):
+    with torch.no_grad():
+        return layer(x)
+
+
+class FineTuned(nn.Sequential):
+    def train(self, mode=True):
+        return super().train(False)
+
+
 def build_hooked_module():
     module = Function(lambda x, _: x + 1)
     module.register_forward_hook(lambda _module, _inputs, output: output + 1)
@@ -87,6 +97,10 @@ def tie_weights():
         (Function(lambda x, layer: layer(x) + x, nn.ReLU(inplace=True)), "overwrites a value that is read later"),
         (Function(lambda x, _: x if x.sum() > 0 else -x), "cannot be traced"),
         (Function(lambda x, _: (x, x)), "must return one tensor"),
+        (Function(lambda x, layer: layer((x[:, 0] / 10).long()), nn.Embedding(9, 2)), r"\(long\): .*do not truncate"),
+        (Function(lambda x, layer: layer((x[:, 0] + 0.5).int()), nn.Embedding(9, 2)), r"\(int\): .*do not truncate"),
+        (Function(call_without_gradients, nn.Linear(6, 2)), r"\(Linear\): it runs under torch.no_grad"),
+        (nn.Sequential(nn.Linear(6, 2), Function(call_without_gradients, nn.ReLU())), r"\(ReLU\): .*no_grad"),
     ],
 )
 def test_error_names_what_a_graph_cannot_express(module, message, tmp_path):
@@ -112,6 +126,20 @@ def test_unaliased_assignment_and_dropout_in_a_branch_are_exported(tmp_path):
     export_module(Function(add_residual, nn.Linear(6, 6)), torch.zeros(1, 6), tmp_path / "model")
     layers = json.loads(parse_model((tmp_path / "model").read_bytes()).metadata[GRAPH_KEY])["layers"]
     assert [layer["type"] for layer in layers] == ["dense", "add", "affine", "relu", "dropout"]
+
+
+def test_modes_that_a_graph_can_express_are_exported(tmp_path):
+    backbone = Function(call_without_gradients, nn.Embedding(9, 1).requires_grad_(False))
+    select_indexes = Function(lambda x, layer: layer((x[:, (0, 2)] + 1).clamp(0, 8).long()), backbone)
+    module = nn.Sequential(select_indexes, FineTuned(nn.BatchNorm1d(2), nn.Dropout()), nn.Linear(1, 1))
+    with torch.no_grad():
+        export_module(module, torch.zeros(1, 6), tmp_path / "model")
+    layers = json.loads(parse_model((tmp_path / "model").read_bytes()).metadata[GRAPH_KEY])["layers"]
+    assert [(layer["type"], layer.get("frozen")) for layer in layers[-3:]] == [
+        ("embedding", ["weight"]),
+        ("batch_norm", ["running_mean", "running_var"]),
+        ("dense", None),
+    ]
 
 
 def test_several_arguments_take_consecutive_inputs(tmp_path):

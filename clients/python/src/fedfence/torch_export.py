@@ -14,7 +14,7 @@ from fedfence.errors import InvalidDataError
 from fedfence.files import FilePath
 from fedfence.model import GRAPH_KEY, save_model
 from fedfence.torch_layers import FUNCTION_MODULES, Layer, UnsupportedError, describe_module
-from fedfence.torch_trace import ASSIGNMENT_OPERATORS, get_function_name, trace_module
+from fedfence.torch_trace import ASSIGNMENT_OPERATORS, GRADIENT_MODE_KEY, get_function_name, trace_module
 
 _ROW_COUNT = 3
 _INPUT_NAME = "input"
@@ -32,6 +32,7 @@ _ARITHMETIC_TYPES = {
 _UNARY_TYPES = {"exp", "log", "abs"}
 _RESHAPING_FUNCTIONS = {"view", "reshape", "flatten", "unflatten", "squeeze", "unsqueeze"}
 _IDENTITY_FUNCTIONS = {"contiguous", "clone", "float", "double", "long", "int"}
+_SELECTING_TYPES = {"slice", "gather", "reshape", "transpose", "concatenate"}
 
 
 def export_module(module: nn.Module, example_inputs: torch.Tensor | Sequence[torch.Tensor], path: FilePath) -> None:
@@ -93,6 +94,8 @@ class _Exporter(fx.Interpreter):
         self.names: dict[fx.Node, str] = {}
         self.placeholder_count = 0
         self.tensor_names: dict[int, str] = {}
+        # The nodes whose tensors depend on a parameter that is trained.
+        self.trained_nodes: set[fx.Node] = set()
 
     def run_node(self, node: fx.Node) -> Any:
         try:
@@ -103,9 +106,23 @@ class _Exporter(fx.Interpreter):
         self.env[node] = value = super().run_node(node)
         try:
             self.export_node(node, value)
+            self.check_gradient_mode(node, value)
         except UnsupportedError as error:
             self.report_problem(node, error)
         return value
+
+    def check_gradient_mode(self, node: fx.Node, value: Any) -> None:
+        """A graph passes gradients through every layer, so torch.no_grad must not be what freezes a parameter."""
+        parameters = self.fetch_attr(str(node.target)).parameters() if node.op == "call_module" else []
+        if node.op == "get_attr":
+            if getattr(value, "requires_grad", False):
+                self.trained_nodes.add(node)
+        elif _contains_tensor(value) and (
+            any(parameter.requires_grad for parameter in parameters) or self.trained_nodes & set(node.all_input_nodes)
+        ):
+            if not node.meta.get(GRADIENT_MODE_KEY, True):
+                raise UnsupportedError("it runs under torch.no_grad: freeze parameters with requires_grad_(False)")
+            self.trained_nodes.add(node)
 
     def report_problem(self, node: fx.Node, error: UnsupportedError) -> None:
         if node.op == "call_module":
@@ -250,6 +267,18 @@ class _Exporter(fx.Interpreter):
         ):
             raise UnsupportedError("only the input of an embedding can be an integer")
         self.names[node] = self.get_input(source)
+        if name in {"long", "int"} and not self.keeps_integers(self.names[node]):
+            raise UnsupportedError("graphs do not truncate a computed value: supply the index as a column")
+
+    def keeps_integers(self, name: str) -> bool:
+        """Return whether a layer only selects inputs, and shifts or clamps them by integers."""
+        layer = next((layer for layer in self.layers if layer["name"] == name), None)
+        if layer is None:
+            return True
+        is_shift = layer["type"] == "affine" and abs(layer["factor"]) == 1
+        is_integral = all(float(layer.get(key, 0)).is_integer() for key in ("offset", "min", "max"))
+        is_exact = layer["type"] in _SELECTING_TYPES or ((is_shift or layer["type"] == "clamp") and is_integral)
+        return is_exact and all(map(self.keeps_integers, layer["inputs"]))
 
     def convert_axis(self, source: fx.Node, dim: Any) -> int:
         dim = dim[0] if isinstance(dim, tuple | list) and len(dim) == 1 else dim
@@ -295,7 +324,7 @@ class _Exporter(fx.Interpreter):
             self.names.setdefault(node, node.name)
             return
         indexes, shape = list(index) if isinstance(index, tuple) else [index], self.get_shape(source)
-        selectors = [selector for selector in indexes if selector is not None]
+        selectors = [list(item) if isinstance(item, tuple) else item for item in indexes if item is not None]
         if any(isinstance(selector, torch.Tensor | str | bool) for selector in selectors):
             raise UnsupportedError("an index must be an integer, a slice or a list")
         if ... in selectors:

@@ -81,14 +81,15 @@ def describe_module(module: nn.Module, input_shape: list[int]) -> Layer | None:
         raise UnsupportedError(f"a row of its input has the shape {input_shape}, expected [channels, length]")
     if module._forward_hooks or module._forward_pre_hooks or nn.utils.parametrize.is_parametrized(module):
         raise UnsupportedError("it has a hook or a parametrization, such as weight_norm")
-    if type(module) is nn.Identity:
+    # The train method of a parent may keep a layer in the evaluation mode.
+    if type(module) is nn.Identity or (type(module) is nn.Dropout and not module.training):
         return None
     if type(module) in _TYPES_WITHOUT_OPTIONS:
         return {"type": _TYPES_WITHOUT_OPTIONS[type(module)]}
     layer = _describe_options(module, input_shape)
     parameters = dict(module.named_parameters())
     frozen = [name for name, parameter in parameters.items() if not parameter.requires_grad]
-    if layer["type"] == "batch_norm" and frozen and len(frozen) == len(parameters):
+    if layer["type"] == "batch_norm" and (not module.training or 0 < len(frozen) == len(parameters)):
         frozen += ["running_mean", "running_var"]
     absent = {f"no_{name}": True for name in ("weight", "bias") if getattr(module, name, True) is None}
     return layer | absent | ({"frozen": frozen} if frozen else {})

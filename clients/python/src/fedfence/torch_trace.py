@@ -1,14 +1,17 @@
-"""Tracing with torch.fx, including what a plain trace omits: augmented assignments and the evaluation mode."""
+"""Tracing with torch.fx, including what a plain trace omits: augmented assignments, and both kinds of mode."""
 
 import operator
 from itertools import zip_longest
 from typing import Any
 
+import torch
 from torch import fx, nn
 
 from fedfence.errors import InvalidDataError
 
 ASSIGNMENT_OPERATORS = (operator.iadd, operator.isub, operator.imul, operator.itruediv)
+# In a node's meta, it is False for an operation under torch.no_grad.
+GRADIENT_MODE_KEY = "is_grad_enabled"
 
 
 class _Proxy(fx.Proxy):
@@ -29,13 +32,15 @@ class _Proxy(fx.Proxy):
 
 class _Tracer(fx.Tracer):
     def proxy(self, node: fx.Node) -> fx.Proxy:
+        node.meta[GRADIENT_MODE_KEY] = torch.is_grad_enabled()
         return _Proxy(node, self)
 
 
 def trace_module(module: nn.Module) -> fx.GraphModule:
     """Return the trace of `module` in the training mode, and leave it in that mode."""
     try:
-        evaluated, traced = (fx.GraphModule(module, _Tracer().trace(module.train(mode))) for mode in (False, True))
+        with torch.enable_grad():
+            evaluated, traced = (fx.GraphModule(module, _Tracer().trace(module.train(mode))) for mode in (False, True))
     except (fx.proxy.TraceError, TypeError, RuntimeError) as error:
         raise InvalidDataError(f"forward of {type(module).__name__} cannot be traced with torch.fx: {error}") from error
     for in_training, in_evaluation in zip_longest(_list_calls(traced), _list_calls(evaluated)):
