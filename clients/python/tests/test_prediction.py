@@ -5,6 +5,7 @@ import re
 import subprocess
 import tarfile
 import zipfile
+from functools import partial
 
 import numpy as np
 import onnxruntime
@@ -200,6 +201,18 @@ def test_undeclared_category_gives_no_prediction(executable, tmp_path):
     assert (classes == "").tolist() == np.isnan(probabilities).all(axis=1).tolist() == [False, True, False]
     metadata = onnxruntime.InferenceSession(tmp_path / "model.onnx").get_modelmeta().custom_metadata_map
     assert json.loads(metadata["fedfence.classes"])[probabilities[0].argmax()] == classes[0]
+
+
+def test_masks_nullable_integers_and_indexes_are_respected(executable, tmp_path):
+    predict = partial(fedfence.predict_table, train_model(executable, tmp_path, MODELS["mlp"]), executable=executable)
+    table = {"prediction": [1, 1], "smoker": ["never"] * 2, "ward": [2, 2], "treated": [True] * 2}
+    expected = predict(table | {"age": [25, None]})
+    for dtype in np.float64, np.float32, np.int64:
+        np.testing.assert_equal(predict(table | {"age": np.ma.array([25, 90], dtype, mask=[False, True])}), expected)
+    table |= {"age": pd.Series([25, 90]), "id": pd.Series([2**53 + 1, None], dtype="Int64")}
+    assert predict(table, keep=["id"])["id"].tolist() == [str(2**53 + 1), ""]
+    with pytest.raises(fedfence.InvalidDataError, match="two pandas indexes"):
+        predict(table | {"prediction": pd.Series([1, 2], index=[1, 0])})
 
 
 def test_data_frame_keeps_its_rows_and_its_text(executable, tmp_path):

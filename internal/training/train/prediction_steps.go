@@ -26,7 +26,8 @@ func (s *Spec) describePrediction() string {
 	if s.Preset == PresetBeats {
 		steps = append(steps, beatSteps...)
 	}
-	steps = append(steps, "x[i] = (x[i] - features[i].mean) / features[i].scale, where an absent mean is 0. x[i] = 0 if it is NaN, or the terms count its cell as missing.")
+	steps = append(steps, "x[i] = (x[i] - features[i].mean) / features[i].scale, where an absent mean is 0. x[i] = 0 if it is NaN, or its cell is missing.",
+		"A cell is also missing if it is a missing code, or lies outside its column's range, in the metadata "+declarationsMetadataKey+".")
 	if slices.ContainsFunc(s.Features, func(c Column) bool { return c.IsRaw }) {
 		steps = append(steps, "With raw, x[i] is instead the cell itself, or the number of its category, counted from 1. It is 0 if the cell is missing.")
 	}
@@ -44,7 +45,7 @@ func (s *Spec) describePrediction() string {
 	}
 	switch {
 	case s.Survival != nil:
-		steps = append(steps, "hazards = sigmoid("+outputs+"), in the order of survival.intervals")
+		steps = append(steps, "hazards = sigmoid("+outputs+"), in the order of survival.intervals", "risks = 1 - cumprod(1 - hazards)")
 	case len(s.Classes) > 0 && s.mustCompile().Program.OutputSize == 1:
 		steps = append(steps, "probability = sigmoid("+outputs+"), of the second of classes")
 	case len(s.Classes) > 0:

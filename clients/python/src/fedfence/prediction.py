@@ -13,10 +13,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedfence.containers import convert_cell
+from fedfence.containers import read_column
 from fedfence.errors import FedfenceError, InvalidDataError
 from fedfence.executable import find_executable, parse_command_error
 from fedfence.files import FilePath
+from fedfence.signed_data import check_index_alignment
 
 
 def predict_table(
@@ -51,7 +52,8 @@ def _run_model_command(executable: FilePath, *arguments: str) -> bytes:
 
 
 def _write_table(path: Path, table: Any) -> None:
-    columns = {str(name): _format_column(np.asarray(column)) for name, column in table.items()}
+    check_index_alignment(table, list(table.keys()), [])
+    columns = {str(name): _format_column(str(name), column) for name, column in table.items()}
     if len(columns) != len(list(table.items())):
         raise InvalidDataError("table has two columns with the same name")
     if len(lengths := {len(column) for column in columns.values()}) != 1 or 0 in lengths:
@@ -63,15 +65,12 @@ def _write_table(path: Path, table: Any) -> None:
         writer.writerows(zip(range(lengths.pop()), *columns.values(), strict=True))
 
 
-def _format_column(column: NDArray[Any]) -> list[str]:
-    # convert_cell would return the same numbers, in about four times as long.
-    if column.ndim == 1 and (column.dtype == np.float64 or column.dtype.kind in "iu"):
-        return [str(number) if math.isfinite(number) else "" for number in column.tolist()]
-    return list(map(_format_cell, column))
-
-
-def _format_cell(cell: Any) -> str:
-    return "" if (converted := convert_cell(cell)) is None else str(converted)
+def _format_column(name: str, column: Any) -> list[str]:
+    dtype = getattr(column, "dtype", None)
+    # read_column would return the same numbers, in about four times as long. A masked cell becomes None.
+    if isinstance(dtype, np.dtype) and column.ndim == 1 and (dtype == np.float64 or dtype.kind in "iu"):
+        return [str(number) if number is not None and math.isfinite(number) else "" for number in column.tolist()]
+    return ["" if cell is None else str(cell) for cell in read_column({name: column}, name)]
 
 
 def _parse_columns(output: bytes) -> dict[str, NDArray[Any]]:
