@@ -123,7 +123,7 @@ func runQuery(
 	}
 	duration := time.Duration(study.GetConfig().GetDurationMs()) * time.Millisecond
 	cmd.PrintErrf("Waiting for the next round of study %s, which lasts %s.\n", study.GetName(), duration)
-	if err := waitForQuery(ctx, exchange, study.GetName(), position); err != nil {
+	if err := waitForQuery(ctx, cmd, exchange, study.GetName(), position); err != nil {
 		return nil, err
 	}
 	rounds, err := exchange.ListRounds(ctx, study.GetId(), study.GetLastRound().GetNumber()+1)
@@ -139,7 +139,8 @@ func runQuery(
 	return rounds[index], nil
 }
 
-func waitForQuery(ctx context.Context, exchange *client.Client, studyName string, position uint64) error {
+func waitForQuery(ctx context.Context, cmd *cobra.Command, exchange *client.Client, studyName string, position uint64) error {
+	var reportedStartTimeMs int64
 	for {
 		described, err := exchange.DescribeStudy(ctx, studyName)
 		study := described.GetStudy()
@@ -149,6 +150,10 @@ func waitForQuery(ctx context.Context, exchange *client.Client, studyName string
 		cause := consent.CheckOpensRounds(study, described.GetCluster().GetTimeMs())
 		if cause != nil && study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
 			return fmt.Errorf("the query stays pending, because no round opens: %w", cause)
+		}
+		if startTimeMs := study.GetStartTimeMs(); startTimeMs > described.GetCluster().GetTimeMs() && startTimeMs != reportedStartTimeMs {
+			reportedStartTimeMs = startTimeMs
+			cmd.PrintErrf("No round opens before %s. 'study resume %s' opens one now.\n", command.FormatTime(startTimeMs), studyName)
 		}
 		if err := timeutil.Sleep(ctx, queryPollInterval); err != nil {
 			return err
