@@ -45,13 +45,3 @@ func TestKnownBugDeviceWithoutRecordsIsAbsentFromAPrivateStudy(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotEligible, message)
 	require.Zero(t, p.countCheckIns(), message)
 }
-
-func TestKnownBugLinkedParticipantOfOneStudyReadsNoMandateAtItsStart(t *testing.T) {
-	t.Parallel()
-	p := newTestPhone(t)
-	p.joinStudy(mockStudy)
-	linked, participant := p.startProcess(nil)
-	participant.AllStudies, participant.Study = false, mockStudy
-	require.ErrorIs(t, participant.Run(t.Context()), client.ErrNoMandate, "if it now trains, update restarted-participant-misses-new-grant.md")
-	require.Len(t, mustSucceed(linked.SyncMandates(t.Context())), 1)
-}

@@ -208,3 +208,25 @@ func TestPendingRevocationKeepsTheSignatureOfALostDeviceKey(t *testing.T) {
 	require.True(t, hasLostKey.Load())
 	p.requireNoMandates()
 }
+
+// A dangling link in place of the answers' directory makes their write fail and permits a removal, as a full disk does.
+func TestAnsweredRevocationEndsAlthoughItsAnswerCannotBeStored(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	p.runSessionAfter(0, trainConstant)
+	p.revokeOffline(protocol.AllStudies)
+	linked, _ := p.startProcess(nil)
+	answeredPath := filepath.Join(p.getStatePath()+".revocations", "answered")
+	require.NoError(t, os.RemoveAll(answeredPath))
+	require.NoError(t, os.Symlink("absent", answeredPath))
+	_ = linked.Patient.ResendRevocations(t.Context()) // It may report the failed write.
+	p.requireNoMandates()
+	require.NoDirExists(t, answeredPath)
+
+	p.joinStudy(2)
+	restarted, _ := p.startProcess(nil)
+	require.False(t, restarted.Patient.GetState().IsRevocationPending(protocol.AllStudies))
+	require.NoError(t, restarted.Patient.ResendRevocations(t.Context()))
+	require.Len(t, mustSucceed(p.listMandates(t.Context(), nil)).GetMandates(), 1)
+}

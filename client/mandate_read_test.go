@@ -140,3 +140,40 @@ func TestFirstMandateReadDelaysNoCheckIn(t *testing.T) {
 	p.waitForMoreUploads(3)
 	require.EqualValues(t, 1, p.readCount.Load())
 }
+
+func TestParticipantOfOneStudyReadsANewGrantAtTheStartOfRun(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	runParticipant := func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_, participant := p.startProcess(trainConstant)
+		participant.AllStudies, participant.Study = false, mockStudy
+		participant.OnOutcome = func(client.Outcome, error) { cancel() }
+		return participant.Run(ctx)
+	}
+	require.ErrorIs(t, runParticipant(), client.ErrNoMandate)
+	// The linking period ends, so the next periodic read is 6 hours away.
+	p.clockOffset += time.Hour
+	require.ErrorIs(t, runParticipant(), client.ErrNoMandate)
+	p.joinStudy(mockStudy)
+	require.ErrorIs(t, runParticipant(), context.Canceled)
+	p.requireCounts(1, 3)
+}
+
+func TestSessionOfOneStudyReadsDueMandatesBeforeItStops(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	runSession := func(clockStep time.Duration) error {
+		p.clockOffset += clockStep
+		_, participant := p.startProcess(trainConstant)
+		participant.AllStudies, participant.Study = false, mockStudy
+		_, err := participant.RunSession(t.Context())
+		return err
+	}
+	require.ErrorIs(t, runSession(0), client.ErrNoMandate)
+	p.requireCounts(0, 1)
+	p.joinStudy(mockStudy)
+	require.NoError(t, runSession(client.MandateReadInterval))
+	p.requireCounts(1, 2)
+}

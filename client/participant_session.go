@@ -106,12 +106,21 @@ func (s *participantSession[F]) resendsRevocations() bool {
 	return s.Patient.isDurable() || s.Patient.statePath != ""
 }
 
+// awaitsGrants reports whether the device is linked, and may serve a study for which it has stored no mandate.
+func (s *participantSession[F]) awaitsGrants() bool {
+	if s.Patient.linked == nil {
+		return false
+	}
+	_, hasMandate := s.Patient.GetState().getMandate(s.Study)
+	return s.AllStudies || !hasMandate
+}
+
 func (s *participantSession[F]) openSession() {
 	now, state := time.Now(), &s.schedule.state
 	// The monotonic clock stops while a phone sleeps, so the saved times are better than those in memory.
 	if saved, isFound := s.store.loadState(); isFound {
 		*state = saved
-	} else if state.MandateReadTime.IsZero() && s.AllStudies && s.Patient.linked != nil {
+	} else if state.MandateReadTime.IsZero() && s.awaitsGrants() {
 		state.LinkingEndTime = now.Add(linkingPeriod)
 	} else {
 		s.schedule.ScheduleMandateRead(now.Add(MandateReadInterval))
@@ -123,7 +132,7 @@ func (s *participantSession[F]) openSession() {
 	switch {
 	case s.mode == untilDeadline:
 		config.Deadline, _ = s.ctx.Deadline()
-	case s.mode == untilCanceled && s.AllStudies:
+	case s.mode == untilCanceled && (s.AllStudies || s.Patient.linked != nil):
 		s.schedule.ScheduleMandateRead(now)
 	case s.mode == untilOutcome && len(state.Studies) > 0:
 		state.Studies[0].CheckInTime = now
@@ -142,7 +151,7 @@ func (s *participantSession[F]) openSession() {
 
 func (s *participantSession[F]) runLoop() error {
 	var revocationTime time.Time
-	for s.ctx.Err() == nil {
+	for isFirstPass := true; s.ctx.Err() == nil; isFirstPass = false {
 		// A task that ends after this line also wakes the loop.
 		isIdle, isReading := s.taskCount.Load() == 0, s.runningReadCount.Load() > 0
 		state, changed, err := s.Patient.watchState()
@@ -161,10 +170,14 @@ func (s *participantSession[F]) runLoop() error {
 			return nil
 		}
 		s.Patient.pruneSamples()
-		// A running read may still bring a new mandate, or end the session with ErrPairingMismatch.
+		// A due or running read may still bring a new mandate, or end the session with ErrPairingMismatch.
 		retryTime, err := s.adoptMandates(state)
 		reportDelay, isReporting := s.startStatusReport()
 		isIdle = isIdle && !isReporting
+		if err != nil && isFirstPass && s.Patient.linked != nil {
+			s.session.readDueMandates(s.ctx)
+			continue
+		}
 		if err != nil && !isReading {
 			return cmp.Or(context.Cause(s.ctx), err)
 		}

@@ -136,13 +136,29 @@ func TestScheduleSurvivesAClockStepAndADamagedFile(t *testing.T) {
 	p.joinStudy(1)
 	p.runSessionAfter(1000*time.Hour, trainConstant)
 	p.runSessionAfter(20*time.Minute, trainConstant)
-	require.InDelta(t, 40, p.runSessionAfter(-5000*time.Hour, trainConstant).Minutes(), 5)
 	p.requireCounts(1, 2)
+	require.InDelta(t, 60, p.runSessionAfter(-5000*time.Hour, trainConstant).Minutes(), 5)
+	p.requireCounts(2, 3)
+	require.InDelta(t, 40, p.runSessionAfter(20*time.Minute, trainConstant).Minutes(), 5)
+	p.requireCounts(2, 3)
 	p.runSessionAfter(40*time.Minute, trainConstant)
-	p.requireCounts(2, 2)
+	p.requireCounts(3, 3)
 	require.NoError(t, os.WriteFile(p.getStatePath()+".session", []byte("{"), 0o600))
 	p.runSessionAfter(0, trainConstant)
-	p.requireCounts(3, 3)
+	p.requireCounts(4, 4)
+}
+
+func TestDeviceWhoseClockResetsAtEachBootKeepsTraining(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	bootTime := time.Now()
+	for bootCount := 1; bootCount <= 3; bootCount++ {
+		// Each session starts a minute earlier after the boot, which exceeds any scheduling delay of this test.
+		p.clockOffset = time.Until(bootTime) - time.Duration(bootCount)*time.Minute
+		p.runSessionAfter(0, trainConstant)
+		p.requireCounts(bootCount, bootCount)
+	}
 }
 
 func TestSessionSendsAnOfflineRevocationOfMandatesThatTheDeviceNeverSaw(t *testing.T) {

@@ -79,6 +79,14 @@ func (s *scheduleState) suspendCheckIns(now time.Time, round time.Duration) {
 	}
 }
 
+// makeCallsDue moves the check-ins and the read of the mandates to now, unless they are earlier.
+func (s *scheduleState) makeCallsDue(now time.Time) {
+	s.MandateReadTime = getEarlierTime(s.MandateReadTime, now)
+	for i := range s.Studies {
+		s.Studies[i].CheckInTime = getEarlierTime(s.Studies[i].CheckInTime, now)
+	}
+}
+
 // convertTimes returns a copy in which each time is as far from to as it was from from.
 func (s scheduleState) convertTimes(from, to time.Time) scheduleState {
 	s.Studies = slices.Clone(s.Studies)
@@ -106,6 +114,8 @@ type studySchedule struct {
 	CheckInTime     time.Time            `json:"check_in_time,omitzero"`
 	// FailureCount is the number of check-ins since the appointment that no aggregator could serve.
 	FailureCount int32 `json:"failure_count,omitempty"`
+	// WasDeclined is set from a declined turn until the next appointment. The link is then full, so one decline ends a check-in.
+	WasDeclined bool `json:"was_declined,omitempty"`
 	// NoRoundCount counts the refusals with protocol.CodeNoOpenRound since the latest selection.
 	NoRoundCount uint32 `json:"no_round_count,omitempty"`
 	// UncoveredCount counts those with protocol.CodeNotCovered.
@@ -146,7 +156,7 @@ func (s *studySchedule) getRoundDuration() time.Duration {
 
 func (s *studySchedule) setAppointment(appointment protocol.Appointment, replyTime time.Time) {
 	s.Appointment, s.AppointmentTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
-	s.CheckInTime, s.FailureCount = s.AppointmentTime, 0
+	s.CheckInTime, s.FailureCount, s.WasDeclined = s.AppointmentTime, 0, false
 }
 
 // drawStartDelay keeps devices that start together from arriving together. A low mandate index waits
@@ -242,7 +252,8 @@ func (s *studySchedule) recordResult(selection *Selection, err error, replyTime 
 		s.setAppointment(*refusal.Appointment, replyTime)
 	case isRefused && !refusal.IsRetryable() && refusal.RetryAfterMs > 0:
 		s.postponeCheckIn(now.Add(convertMilliseconds(refusal.RetryAfterMs)))
-	case !s.isStandby() && isDeclinedHandshake(err):
+	case !s.isStandby() && transport.IsDeclinedHandshake(err):
+		s.WasDeclined = true
 		s.missAppointment(now)
 		s.skipRounds(maxDeclinedRoundCount * round)
 	case !s.isStandby() && errors.As(err, new(*UnavailableError)):
@@ -257,12 +268,6 @@ func (s *studySchedule) recordResult(selection *Selection, err error, replyTime 
 	default:
 		s.abandonAppointment(now)
 	}
-}
-
-// isDeclinedHandshake reports whether an aggregator ended the connection because of its standby token.
-func isDeclinedHandshake(err error) bool {
-	refusal, ok := errors.AsType[*protocol.Refusal](err)
-	return ok && refusal.Code == protocol.CodeNotDue && refusal.Appointment == nil
 }
 
 func convertMilliseconds[T uint32 | int64](milliseconds T) time.Duration {

@@ -199,6 +199,13 @@ func getLaterTime(first, second time.Time) time.Time {
 	return second
 }
 
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.Before(second) {
+		return first
+	}
+	return second
+}
+
 // RunDueCalls reads the mandates if that is due, and then sends one check-in if any study is due. options apply to the check-in.
 func (s *Session) RunDueCalls(ctx context.Context, options ...CallOption) {
 	s.readDueMandates(ctx)

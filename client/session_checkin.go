@@ -98,7 +98,7 @@ func (c *sessionCheckIn) sendAlone(ctx context.Context, options []CallOption) {
 		// The device's turn is later anyway, so a retry would only add to an overload.
 		call.RetryBudget = 1
 	}
-	call.PreferredServer = leader.Appointment.Aggregator
+	call.PreferredServer, call.ConfirmsDecline = leader.Appointment.Aggregator, !leader.isStandby() && !leader.WasDeclined
 	offer := leader.newStandbyOffer()
 	device.userCount.Add(1)
 	defer device.releaseConnections()
@@ -167,7 +167,7 @@ func (c *sessionCheckIn) finishCheckIn(requestErr error) {
 			entry := &c.entries[i]
 			study := state.addStudy(entry.request.Study)
 			// A declined handshake says nothing about a standby whose token it did not have.
-			isUnanswered := isDeclinedHandshake(requestErr) && study.isStandby() && study.Study != c.leader.Study
+			isUnanswered := transport.IsDeclinedHandshake(requestErr) && study.isStandby() && study.Study != c.leader.Study
 			if entry.request.IsDue && !entry.hasResult() && !isUnanswered {
 				entry.result.Err = requestErr
 			}

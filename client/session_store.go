@@ -89,8 +89,13 @@ func (s sessionStore) loadState() (state scheduleState, isFound bool) {
 		s.takeChains()
 	}
 	saved, isFound := content.Schedules[s.study]
-	// After a step back, no time counts as elapsed. After a step forward, the device comes early, and gets its appointments again.
-	return saved.convertTimes(getLaterTime(s.device.client.options.Now(), saved.SaveTime), time.Now()), isFound
+	// After a step in either direction, the device comes early, and gets its appointments again.
+	// A clock that resets at each boot would otherwise never reach them.
+	wallTime, now := s.device.client.options.Now(), time.Now()
+	if state = saved.convertTimes(getLaterTime(wallTime, saved.SaveTime), now); wallTime.Before(saved.SaveTime) {
+		state.makeCallsDue(now)
+	}
+	return state, isFound
 }
 
 // takeChains deletes the stored tickets durably before the device can send one.

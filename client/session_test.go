@@ -209,8 +209,9 @@ func TestDeclinedDeviceReturnsWithARandomToken(t *testing.T) {
 		time.Sleep(s.getNextDelay(time.Now()))
 		requireRefusal(t, s.runDueCheckIn(t, client.MaxAttempts(1))[0].Err, protocol.CodeNotDue)
 	}
-	first, second, third := <-tokens, <-tokens, <-tokens
+	first, confirmation, second, third := <-tokens, <-tokens, <-tokens, <-tokens
 	require.Equal(t, "token", string(first))
+	require.Equal(t, first, confirmation)
 	require.Len(t, second, protocol.StandbyTokenSize)
 	require.NotEqual(t, second, third, "a repeated token would link two sessions")
 }

@@ -4,4 +4,4 @@
 - **Found by:** An independent tester, a model.
 - **Symptom:** On 1716145b, `device run --window 4s` was still training after 90 s.
 - **Cause:** The trainer discarded its context. It now passes it to `TrainParameters`.
-- **Test:** Only the case was run.
+- **Test:** The case, and `TestCallsReturnOnceTheContextEnds` for the graph. The phone library uses the same trainer.

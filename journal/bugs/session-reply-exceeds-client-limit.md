@@ -1,7 +1,8 @@
-# An aggregator's reply for two studies can exceed the libraries' size limit
+# An aggregator's reply for two studies could exceed the libraries' size limit
 
-- **Status:** open. Its case fails on cluster version 4, and no fix was tried
+- **Status:** fixed
 - **Found by:** An independent tester, a model.
 - **Symptom:** A Python device that one check-in selected for downloads of 3 MiB and 63 MiB trained neither.
-- **Cause:** A reply can have nearly 68 MiB, and the library reads at most 65 MiB. By the tester's reading, Go has the same limit.
-- **Test:** `TestKnownBugSessionReplyWithTwoModelsExceedsTheResponseLimit` shows it.
+- **Cause:** A reply can have nearly 68 MiB, and both libraries read at most 65 MiB.
+- **Fix:** They read 69 MiB.
+- **Test:** `TestSessionReplyWithTwoModelsIsWithinTheResponseLimit` and `test_session_reply_with_two_models_is_within_the_response_limit`.

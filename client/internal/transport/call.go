@@ -57,6 +57,9 @@ type Call struct {
 	RetryBudget int
 	// CongestionBudget, unless 0, ends the call after that many attempts that timed out or that a server shed.
 	CongestionBudget int
+	// ConfirmsDecline repeats a first attempt whose handshake was declined at a second server.
+	// A TCP proxy whose server has stopped ends a connection in the same way.
+	ConfirmsDecline bool
 	// TimeoutDeadline, unless zero, is the time after which a timeout ends the call.
 	TimeoutDeadline time.Time
 	// IsDiscovery marks a call that follows failures at the aggregators, so it does not ask them for a successor.

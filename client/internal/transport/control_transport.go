@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// MaxResponseBytes admits the largest model, 64 MiB, with its envelope.
-	MaxResponseBytes = 65 << 20
+	// MaxResponseBytes admits the largest model, 64 MiB, with its envelope, after the other tasks of a session's reply.
+	MaxResponseBytes = protocol.FullReplySize + 65<<20
 )
 
 // Services are the Connect clients of one ledger replica.

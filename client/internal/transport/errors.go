@@ -104,6 +104,12 @@ func classifyError(err error) (answered, retryable bool, converted error) {
 	}
 }
 
+// IsDeclinedHandshake reports whether a connection that offered a standby token was ended before the key exchange.
+func IsDeclinedHandshake(err error) bool {
+	refusal, ok := errors.AsType[*protocol.Refusal](err)
+	return ok && refusal.Code == protocol.CodeNotDue && refusal.Appointment == nil
+}
+
 func IsRefusal(err error, code protocol.RefusalCode) bool {
 	refusal, ok := errors.AsType[*protocol.Refusal](err)
 	return ok && refusal.Code == code

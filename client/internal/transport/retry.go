@@ -102,6 +102,9 @@ func (r *retryState) runAttempts(ctx context.Context) (err error) {
 		r.attemptCount++
 		result := r.runAttempt(ctx, r.selectNextServer(), r.attemptCount, r.computeLimits())
 		r.recordResult(ctx, result)
+		if r.ConfirmsDecline && IsDeclinedHandshake(result.Err) && r.attemptCount == 1 && r.MaxAttempts != 1 && len(r.servers) > 1 && !r.Pinned {
+			continue
+		}
 		if !result.isRetryable {
 			return result.Err
 		}

@@ -1,4 +1,8 @@
+import http.client
+import io
 import os
+import subprocess
+import sys
 import tracemalloc
 from unittest.mock import Mock
 
@@ -6,9 +10,40 @@ import numpy as np
 import pytest
 
 from fedfence import InvalidDataError, load_model, save_model
+from fedfence.connection import Connection
 from fedfence.identity import Identity
 from fedfence.model import Model
+from fedfence.server_list import Server
 from fedfence.update import compute_delta, quantize_delta, separate_statistics
+
+MEMORY_SCRIPT = """
+import gc, os, pathlib, sys, fedfence
+
+client = fedfence.Client(sys.argv[1], timeout_seconds=120)
+for call_count in 100, 300:
+    for _ in range(call_count):
+        client.call_ledger("StudyService/GetClusterInfo", {})
+    gc.collect()
+    print(int(pathlib.Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE"))
+"""
+
+
+def test_responses_leak_no_memory(cluster):
+    """A new process has no free memory that could hide a leak of 6 KB per response."""
+    output = subprocess.check_output([sys.executable, "-c", MEMORY_SCRIPT, cluster.cluster_file])
+    start_bytes, end_bytes = map(int, output.split())
+    assert end_bytes - start_bytes < 300 * 3000
+
+
+def test_session_reply_with_two_models_is_within_the_response_limit():
+    reply_size = (4 << 20) - 1 + (64 << 20)
+    stream = io.BytesIO(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % reply_size + bytes(reply_size))
+    response = http.client.HTTPResponse(Mock(makefile=lambda _: stream))
+    response.begin()
+    link = Mock(sequence=0, directory=Mock(find_sequence=lambda _: 0))
+    connection = Connection(link, Server("aggregator", "aggregator-0", "127.0.0.1:1"))
+    connection.getresponse = lambda: response
+    assert len(connection._read_response(Mock(session=None))[1]) == reply_size
 
 
 def test_identity_file_is_verified_again_only_when_its_content_changes(study, patient, identity_file, monkeypatch):

@@ -1,5 +1,6 @@
 import json
 import os
+from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
@@ -91,6 +92,14 @@ def test_sorted_file_is_given_to_fit_in_the_clients_order():
     for layers in [("encoder", "decoder"), ("up2", "up1"), ("up_2.0", "up_1.0"), ("0.up2", "0.up1"), ("2x", "1x")]:
         with pytest.raises(InvalidDataError, match="pass tensor_names"):
             find_order([f"{layer}.weight" for layer in layers])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/python-descending-layers-swapped.md")
+def test_known_bug_layers_with_descending_numeric_keys_are_not_swapped():
+    names = ["blocks.2.weight", "blocks.1.weight"]
+    client = SimpleNamespace(get_parameters=lambda _: [np.zeros(2)] * 2)
+    with suppress(InvalidDataError):
+        assert find_tensor_order(Model({name: np.zeros(2) for name in sorted(names)}, {}), client) == names
 
 
 @pytest.mark.parametrize("trained_type", [np.uint64, np.int64])

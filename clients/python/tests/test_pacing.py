@@ -11,7 +11,7 @@ from unittest.mock import patch
 import pytest
 from conftest import TIMEOUT_SECONDS
 
-from fedfence.connection import Connection, Link
+from fedfence.connection import Connection, HandshakeDeclinedError, Link
 from fedfence.device_messages import Appointment
 from fedfence.errors import RejectionError
 from fedfence.keys import PrivateKey
@@ -61,6 +61,22 @@ def test_declined_device_does_not_retry_and_keeps_its_proof(fallback_round_count
     assert (study.appointment.proof, study.appointment.standby_token) == (b"proof", b"")
     assert len(study.choose_handshake_token()) == 16
     assert study.choose_handshake_token() != study.choose_handshake_token()
+
+
+@pytest.mark.parametrize(("fallback_round_count", "expected_counts"), [(0, [2, 1]), (5, [1, 2])])
+def test_only_the_first_declined_turn_is_repeated_at_a_second_aggregator(fallback_round_count, expected_counts):
+    """A TCP proxy whose aggregator has stopped ends the handshake as a decline does."""
+    aggregators = build_group("aggregator", ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"])
+    study = StudySchedule(1, build_appointment(fallback_round_count), time.monotonic(), time.monotonic())
+    client = SimpleNamespace(cluster_id=bytes(16), aggregators=aggregators)
+    session = Session(client, PrivateKey.generate_random(), Schedule({7: study}))
+    session.adopt_memberships({7: (SimpleNamespace(index=0, position=1), b"")})
+    for expected_count in expected_counts:
+        study.check_in_time = time.monotonic()
+        with patch.object(Connection, "connect", autospec=True, side_effect=HandshakeDeclinedError) as connect:
+            session.send_check_in(time.monotonic() + TIMEOUT_SECONDS, lambda: None)
+        assert connect.call_count == len({call.args[0].server for call in connect.call_args_list}) == expected_count
+    assert [result.answer.code for result in session.results] == ["not_due"] * 2
 
 
 def test_congestion_costs_two_connections_and_suspends_all_studies():

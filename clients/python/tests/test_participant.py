@@ -60,7 +60,10 @@ def build_participant(patient, study, fit=lambda parameters, config: (parameters
     return serve_client(patient, study, SimpleNamespace(fit=fit))
 
 
-def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster, identity_file, request_log):
+def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(
+    cluster, identity_file, request_log, monkeypatch
+):
+    monkeypatch.setattr("fedfence.connection._RESUMES_SESSIONS", True)
     initial = {"weight": np.ones((2, 3)), "bias": np.zeros(2)}
     adam = {"learning_rate": 0.5, "beta1": 0.5, "beta2": 0.75, "tau": 0.1}
     study = cluster.create_study(initial, server_optimizer="fedadam", fedadam=adam)

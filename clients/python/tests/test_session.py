@@ -16,6 +16,7 @@ from test_training_code import create_private_study
 from fedfence import BudgetExhaustedError, LinkedPatient, NoMandateError, ParticipantGroup, prepare_device_file
 from fedfence.codes import format_pairing_code
 from fedfence.connection import Connection
+from fedfence.errors import FedfenceError
 from fedfence.keys import compute_fingerprint
 from fedfence.transport import start_thread
 
@@ -87,9 +88,13 @@ def test_next_session_continues_from_the_files(cluster, patient, device_file, re
     delay_seconds = run_session()
     assert (delay_seconds > 1800, request_log) == (True, [])
 
-    wall_time = time.time()
-    monkeypatch.setattr(time, "time", lambda: wall_time - 86_400)
-    assert run_session() == pytest.approx(delay_seconds, abs=TIMEOUT_SECONDS)
+    # A clock that resets at each boot would never reach the appointment, so a step back causes one early check-in.
+    wall_time = time.time() - 86_400
+    monkeypatch.setattr(time, "time", lambda: wall_time)
+    run_session()
+    assert {request.path for request in request_log if not request.upload} == {"/v3/session", MANDATES_PATH}
+    delay_seconds = run_session()
+    assert (delay_seconds > 0, request_log) == (True, [])
     monkeypatch.setattr(time, "time", lambda: wall_time + delay_seconds + TIMEOUT_SECONDS)
     run_session()
     assert [(request.path, request.has_token) for request in request_log if not request.upload] == [
@@ -133,6 +138,20 @@ def test_killed_device_never_exceeds_its_budget(cluster, patient, device_file):
             break
     assert BudgetExhaustedError.__name__ in result.stderr
     assert len(patient.get_audit().contributions) == 6
+
+
+@pytest.mark.parametrize("method_name", ["run_rounds", "run_round"])
+def test_restarted_participant_reads_the_grant_that_replaced_a_spent_one(cluster, patient, device_file, method_name):
+    study = create_private_study(cluster, "1s", max_contributions=1)
+    grant_consent(patient, study, device_file)
+    with pytest.raises(BudgetExhaustedError):
+        build_participant(LinkedPatient(cluster.build_client(), device_file), study).run_rounds()
+    grant_consent(patient, study, device_file)
+    restarted = LinkedPatient(cluster.build_client(), device_file)
+    # The new grant has the same budget, so only the stored mandate shows the read.
+    with pytest.raises(FedfenceError):
+        getattr(build_participant(restarted, study), method_name)()
+    assert restarted.get_mandate(study.id).position == patient.get_mandate(study.id).position
 
 
 def test_revocation_by_the_go_command_stops_a_linked_device(cluster, study, patient, device_file):

@@ -3,6 +3,7 @@
 import http.client
 import socket
 import ssl
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -13,7 +14,11 @@ from typing import Any, cast
 from fedfence.overload import limit_retransmissions, read_hold_delay, read_retry_delay
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
 
-_MAX_RESPONSE_SIZE = 65 << 20
+# A session's reply has up to 4 MiB of other tasks before a model of 64 MiB with its envelope.
+_MAX_RESPONSE_SIZE = (4 + 65) << 20
+# In earlier releases, each read of SSLSocket.session leaks 6 KB (CPython gh-116810). Reading it less
+# often would reuse a ticket, which links two connections.
+_RESUMES_SESSIONS = sys.version_info >= (3, 12, 7)
 ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
 _MIN_BYTES_PER_SECOND = 6400
@@ -214,7 +219,7 @@ class Connection(http.client.HTTPConnection):
     def _read_response(self, tls_socket: ssl.SSLSocket) -> tuple[int, bytes]:
         with self.getresponse() as response:
             self.response_time = time.monotonic()
-            if (session := tls_socket.session) is not None and session.has_ticket:
+            if _RESUMES_SESSIONS and (session := tls_socket.session) is not None and session.has_ticket:
                 self.link.tls_sessions[self._revoked_count] = session
             server_list = response.headers.get(SERVER_LIST_HEADER, "")
             self.link.directory.learn_servers(self.server, server_list)

@@ -32,6 +32,8 @@ class StudySchedule:
     uncovered_count: int = 0
     # Refusals with no_open_round since the latest selection.
     no_round_count: int = 0
+    # Set from a declined turn until the next appointment. The link is then full, so one decline ends a check-in.
+    was_declined: bool = False
 
     @property
     def is_standby(self) -> bool:
@@ -56,7 +58,7 @@ class StudySchedule:
         return token
 
     def set_appointment(self, appointment: Appointment, reply_time: float) -> None:
-        self.appointment, self.failure_count = appointment, 0
+        self.appointment, self.failure_count, self.was_declined = appointment, 0, False
         self.check_in_time = self.appointment_time = reply_time + appointment.delay_ms / 1000
 
     def draw_start_delay(self, mandate_index: int) -> float:
@@ -122,7 +124,7 @@ class StudySchedule:
             self.abandon_appointment(now)
         elif was_declined:
             self.miss_appointment(now)
-            max_round_count = _MAX_DECLINED_ROUND_COUNT
+            max_round_count, self.was_declined = _MAX_DECLINED_ROUND_COUNT, True
         else:
             self.abandon_appointment(now)
             self.failure_count = max(self.failure_count, int(is_congested))
@@ -149,6 +151,11 @@ class Schedule:
         for study in self.studies.values():
             if study.check_in_time < (end_time := now + min(round_seconds, study.round_seconds) / 2):
                 study.abandon_appointment(end_time)
+
+    def make_calls_due(self, now: float) -> None:
+        self.mandate_read_time = min(self.mandate_read_time, now)
+        for study in self.studies.values():
+            study.check_in_time = min(study.check_in_time, now)
 
     def record_mandate_read(self, read_time: float) -> None:
         self.read_failure_count = 0

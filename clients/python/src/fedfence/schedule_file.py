@@ -58,13 +58,18 @@ def encode_schedule(schedule: Schedule) -> JsonObject:
 def decode_schedule(saved: JsonObject) -> Schedule | None:
     """Return None if `saved` is empty or malformed."""
     with suppress(InvalidDataError), report_malformed("schedule"):
-        # After a step back of the wall clock, no time counts as elapsed. After a step forward, the device comes early.
-        save_time = time.monotonic() - max(0, time.time() - saved.pop("saved_at"))
+        elapsed_seconds = time.time() - saved.pop("saved_at")
+        save_time = time.monotonic() - max(0, elapsed_seconds)
         studies = {
             int(study_id): StudySchedule(
                 **_shift_times(study | {"appointment": Appointment.parse_json(study["appointment"])}, save_time)
             )
             for study_id, study in saved.pop("studies").items()
         }
-        return Schedule(studies, **_shift_times(saved, save_time))
+        schedule = Schedule(studies, **_shift_times(saved, save_time))
+        # After a step of the wall clock in either direction, the device comes early, and gets its appointments again.
+        # A clock that resets at each boot would otherwise never reach them.
+        if elapsed_seconds < 0:
+            schedule.make_calls_due(save_time)
+        return schedule
     return None

@@ -115,7 +115,11 @@ class Session:
             # An open connection has not used it, and an aggregator must not decline the upload's reconnection.
             connection.standby_token = b""
 
-        retry_budget = replace(CHECK_IN_RETRY_BUDGET, reply_deadline=time.monotonic() + leader.round_seconds / 4)
+        retry_budget = replace(
+            CHECK_IN_RETRY_BUDGET,
+            reply_deadline=time.monotonic() + leader.round_seconds / 4,
+            confirms_decline=not leader.was_declined,
+        )
         if leader.is_standby:
             # The device's turn is later anyway, so a retry would only add to an overload.
             retry_budget = RetryBudget(failure_count=1)

@@ -43,6 +43,7 @@ from fedfence.schedule_file import decode_schedule, encode_schedule
 from fedfence.session import CheckInResult, Selection, Session
 from fedfence.training import Update
 from fedfence.transport import start_thread
+from fedfence.watchdog import upload_orphaned_zeros
 
 # After this time, a device looks again for its first record, or resends a pending revocation.
 _LOCAL_RETRY_SECONDS = 15
@@ -145,7 +146,8 @@ class SessionLoop:
 
     def run_round(self, deadline: float) -> Outcome:
         self._is_single_round = True
-        self._request_mandates()
+        if self._awaits_grants() or self._schedule.exhausted_positions:
+            self._request_mandates()
         self._run_until(deadline)
         if self._outcome is None:
             raise UnavailableError("the device's next appointment is after the timeout")
@@ -168,16 +170,15 @@ class SessionLoop:
     def _request_mandates(self) -> None:
         """The start of a long-running participant counts as a request of the app."""
         patient, now = self._patient, time.monotonic()
-        if (
-            isinstance(patient, LinkedPatient)
-            and now > patient.sync_time + LINKING_READ_SECONDS
-            and self._awaits_grants()
-        ):
+        if isinstance(patient, LinkedPatient) and now > patient.sync_time + LINKING_READ_SECONDS:
             self._schedule.mandate_read_time = now
 
     def _run_until(self, end_time: float, *, ends_when_idle: bool = False) -> None:
         try:
             with suppress(_StopError):
+                # The upload's retries must not delay a pending revocation.
+                self._resend_revocations()
+                upload_orphaned_zeros(self._patient, self._session.device, self._check_stop)
                 while self._outcome is None and self._run_step(end_time, ends_when_idle):
                     self._check_stop()
             # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.

@@ -15,7 +15,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import TypeVar
 
-from fedfence.connection import Connection, Link
+from fedfence.connection import Connection, HandshakeDeclinedError, Link
 from fedfence.errors import UnavailableError
 from fedfence.gateway_probe import GatewayProbes
 from fedfence.hedge import HandshakeRace
@@ -69,6 +69,8 @@ class RetryBudget:
     reply_deadline: float = -math.inf
     # The call follows failures at the aggregators, so it does not ask them for a successor.
     is_discovery: bool = False
+    # A declined first attempt is repeated at a second server, because a stopped server's TCP proxy looks the same.
+    confirms_decline: bool = False
 
 
 _UNLIMITED_BUDGET = RetryBudget()
@@ -138,7 +140,7 @@ class ServerGroup:
         failure_count = timeout_count = congestion_count = 0
         backoff = OverloadBackoff()
         servers = self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
-        for server in itertools.cycle(servers):
+        for attempt_index, server in enumerate(itertools.cycle(servers)):
             check_cancellation()
             if time.monotonic() >= deadline:
                 break
@@ -153,6 +155,10 @@ class ServerGroup:
                 is_kept = keep_connection
                 self._record_answer(servers[0], server)
                 return result
+            except HandshakeDeclinedError:
+                if attempt_index or len(servers) == 1 or not retry_budget.confirms_decline:
+                    raise
+                retry_time = 0.0
             except _RETRYABLE_ERRORS as error:
                 retry_time = self._record_failure(server, error, errors, failure_count)
                 _update_backoff(backoff, connection, error)

@@ -1,5 +1,11 @@
-"""A process that uploads a private study's zeros if `fit` holds the GIL past the deadline, or crashes its process."""
+"""A process that uploads a private study's zeros if `fit` holds the GIL past the deadline, or crashes its process.
 
+The end of a container kills that process too, so the zeros are in a file PATH.zeros-*, which the next session sends.
+The app and the process share a lock on that file.
+"""
+
+import fcntl
+import glob
 import json
 import logging
 import os
@@ -7,8 +13,10 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 
 from fedfence.client import Client
 from fedfence.consent import Mandate
@@ -21,6 +29,7 @@ from fedfence.session import Selection
 
 # The process imports the library only this long before the deadline, so it costs little if training ends earlier.
 _STARTUP_SECONDS = 10
+_FILE_INFIX = ".zeros-"
 _PROGRAM = """
 import os
 os.chdir("/")
@@ -49,6 +58,7 @@ class Watchdog:
         """Send the signed `upload` shortly after the training deadline, unless stop_process comes first."""
         self.upload = upload
         self._pid: int | None = None
+        self._file: IO[bytes] | None = None
         training_deadline, deadline = selection.compute_training_deadline(), selection.compute_upload_deadline()
         job = {
             "module_paths": [str(Path(path).resolve()) for path in sys.path],
@@ -64,20 +74,27 @@ class Watchdog:
             "start_time": training_deadline - _STARTUP_SECONDS,
             "upload_time": training_deadline + (deadline - training_deadline) / 8,
             "deadline": min(deadline, expiry_time),
+            # A reboot resets the monotonic clock.
+            "wall_deadline": time.time() + min(deadline, expiry_time) - time.monotonic(),
         }
         try:
+            self._file = file = _create_job_file(patient.path)
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.writelines([json.dumps(job).encode(), b"\n", upload])
+            file.seek(0)
             if getattr(sys, "frozen", False) or not sys.executable:
                 raise OSError("sys.executable is not a Python interpreter")
-            with tempfile.TemporaryFile() as file:
-                file.writelines([json.dumps(job).encode(), b"\n", upload])
-                file.seek(0)
-                self._pid = _spawn_process(file.fileno())
+            self._pid = _spawn_process(file.fileno())
         except OSError as error:
             _logger.warning("no zeros will be uploaded if fit holds the GIL past the deadline: %s", error)
 
     def stop_process(self) -> bool:
         """Return whether an aggregator has accepted the zeros."""
         pid, self._pid = self._pid, None
+        file, self._file = self._file, None
+        if file:
+            with suppress(OSError), file:
+                Path(file.name).unlink()
         if pid is None:
             return False
         try:
@@ -89,6 +106,10 @@ class Watchdog:
             # The app reaps its children or ignores SIGCHLD, so the exit status is unknown.
             return False
         return status == 0
+
+
+def _create_job_file(patient_path: Path) -> IO[bytes]:
+    return tempfile.NamedTemporaryFile(dir=patient_path.parent, prefix=patient_path.name + _FILE_INFIX, delete=False)
 
 
 def _spawn_process(input_descriptor: int) -> int:
@@ -106,20 +127,39 @@ def upload_zeros(job: JsonObject, upload: bytes) -> int:
     client = Client(job["cluster_file"], state_directory=job["state_directory"])
     client.directory.restore_servers(job["servers"])
     patient = (LinkedPatient if job["is_linked"] else Patient)(client, job["patient_file"])
-    device = Device(client, patient.device_key)
+    time.sleep(max(0, job["upload_time"] - time.monotonic()))
+    with suppress(FedfenceError):
+        _send_zeros(patient, Device(client, patient.device_key), job, upload, lambda: None)
+        return 0
+    return 1
 
+
+def upload_orphaned_zeros(patient: Patient | LinkedPatient, device: Device, check_stop: Callable[[], None]) -> None:
+    """Send and delete the zeros of each watchdog that has ended together with its app."""
+    for path in patient.path.parent.glob(f"{glob.escape(patient.path.name)}{_FILE_INFIX}*"):
+        with suppress(OSError), path.open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # stop_process deletes the file before it releases the lock, and the trained update follows.
+            if path.exists():
+                with suppress(FedfenceError, KeyError, ValueError):
+                    job = json.loads(file.readline())
+                    job["deadline"] = time.monotonic() + job["wall_deadline"] - time.time()
+                    _send_zeros(patient, device, job, file.read(), check_stop)
+                path.unlink()
+
+
+def _send_zeros(
+    patient: Patient | LinkedPatient, device: Device, job: JsonObject, upload: bytes, check_stop: Callable[[], None]
+) -> None:
     def check_mandate() -> None:
+        check_stop()
         if (mandate := patient.get_mandate(job["study_id"])) is None or mandate.position != job["position"]:
             raise NoMandateError("mandate ended during training")
 
-    time.sleep(max(0, job["upload_time"] - time.monotonic()))
-    with suppress(FedfenceError):
-        device.retry_request(
-            lambda connection: device.send_upload(connection, upload),
-            job["deadline"],
-            UPLOAD_RETRY_BUDGET,
-            job["server_name"],
-            check_mandate,
-        )
-        return 0
-    return 1
+    device.retry_request(
+        lambda connection: device.send_upload(connection, upload),
+        job["deadline"],
+        UPLOAD_RETRY_BUDGET,
+        job["server_name"],
+        check_mandate,
+    )

@@ -15,9 +15,10 @@ import (
 )
 
 // An aggregator adds a task, with a model of up to 64 MiB, to any reply below protocol.FullReplySize.
-func TestKnownBugSessionReplyWithTwoModelsExceedsTheResponseLimit(t *testing.T) {
-	const replySize = protocol.FullReplySize - 1<<20 + 63<<20
+func TestSessionReplyWithTwoModelsIsWithinTheResponseLimit(t *testing.T) {
+	const replySize = protocol.FullReplySize - 1 + 64<<20
 	header := strings.NewReader(fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", replySize))
-	_, err := readResponse(bufio.NewReader(io.MultiReader(header, bytes.NewReader(make([]byte, replySize)))), new(fasthttp.Response))
-	require.ErrorContains(t, err, "above the limit", "if the reply is now read, update session-reply-exceeds-client-limit.md")
+	body, err := readResponse(bufio.NewReader(io.MultiReader(header, bytes.NewReader(make([]byte, replySize)))), new(fasthttp.Response))
+	require.NoError(t, err)
+	require.Equal(t, replySize, len(body))
 }
