@@ -21,6 +21,16 @@ func TestCommitWithoutRequestsDeclaresNoHistory(t *testing.T) {
 	require.True(t, s.listRequests()[0].NeedsHistory)
 }
 
+func TestCommitWithoutRequestsCompletesNoFurtherDay(t *testing.T) {
+	s := beginTestStore(t, t.TempDir(), newTerms(1, newSource(stepsCode, "sum", 2), newSource(pulseCode, "count", 2)))
+	s.add(stepsCode, "29T10:00Z", "29T10:10Z", 1000, "count")
+	s.add(stepsCode, "30T10:00Z", "30T10:10Z", 1000, "count")
+	require.NoError(t, s.CommitSamples())
+	s.now = testNow.AddDate(0, 0, 1)
+	s.add(pulseCode, "31T08:00Z", "31T08:00Z", 61, "/min")
+	require.Equal(t, [][]string{{"2000", "0"}}, s.readRows())
+}
+
 func TestNoStudyReadsBetweenDeleteSamplesAndTheCommit(t *testing.T) {
 	directory, terms := t.TempDir(), newTerms(1, newSource(stepsCode, "sum", 30))
 	s := beginTestStore(t, directory, terms)

@@ -40,6 +40,8 @@ type Store struct {
 	today day
 	// batch has the first day of each code whose history the next commit declares, and is nil between batches.
 	batch map[string]day
+	// hasListedRequests is set if the batch began with ListRequests, so that it has the changes of every code.
+	hasListedRequests bool
 	// pending has the added entries that are not yet in a file, and pendingSize their bytes.
 	pending     map[blockID][]entry
 	pendingSize int
@@ -52,8 +54,10 @@ type storedState struct {
 	// History has the day of each code from which the app has supplied all samples.
 	History map[string]day
 	// SyncDay is the first day whose samples may be incomplete.
-	SyncDay  day
-	Revision string
+	SyncDay day
+	// CodeSyncDays has that day for the codes of SetEndTime.
+	CodeSyncDays map[string]day
+	Revision     string
 	// Defects has the latest unusable sample of each code.
 	Defects map[string]defect
 }
@@ -141,7 +145,7 @@ func (s *Store) prepareTransaction(t *transaction) (err error) {
 
 // discardContent deletes all samples, and returns cause unless that fails too.
 func (s *Store) discardContent(t *transaction, cause error) error {
-	s.batch, s.pendingSize, t.storedState = nil, 0, storedState{}
+	s.batch, s.hasListedRequests, s.pendingSize, t.storedState = nil, false, 0, storedState{}
 	clear(s.pending)
 	err := errors.Join(os.RemoveAll(filepath.Join(s.files.path, stateFileName)), durable.SyncDirectory(s.files.path))
 	if err == nil {
@@ -166,6 +170,7 @@ func (s *Store) mapNeedsByPrefix() map[string]*need {
 func (s *Store) deleteUnneeded(t *transaction) (err error) {
 	t.History, t.Retained = s.needs.restrictHistory(t.History), map[string]day{"": 0}
 	maps.DeleteFunc(t.Defects, func(code string, d defect) bool { return s.needs[code] == nil || d.Day < s.needs[code].firstDay })
+	maps.DeleteFunc(t.CodeSyncDays, func(code string, _ day) bool { return s.needs[code] == nil })
 	// A full disk must not prevent a deletion.
 	if err := s.files.writeValue(stateFileName, t.storedState); err != nil {
 		return s.discardContent(t, err)
@@ -236,7 +241,7 @@ type Request struct {
 // ListRequests begins a batch, and returns what the app should add in it, sorted by code.
 func (s *Store) ListRequests() (requests []Request, err error) {
 	err = s.runTransaction(func(t *transaction) error {
-		s.batch = s.needs.mapFirstDays()
+		s.batch, s.hasListedRequests = s.needs.mapFirstDays(), true
 		for _, code := range slices.Sorted(maps.Keys(s.needs)) {
 			request := Request{Code: code, NeedsHistory: !t.hasHistory(code, s.batch[code])}
 			if s.batch[code] != anyDay {
@@ -269,7 +274,24 @@ func (s *Store) CommitSnapshot(endTime time.Time, revision string) error {
 				t.History[code] = firstDay
 			}
 		}
-		s.batch, t.SyncDay, t.Revision = nil, min(s.today, getDay(endTime)), revision
+		if syncDay := min(s.today, getDay(endTime)); s.hasListedRequests || syncDay < t.SyncDay {
+			t.SyncDay = syncDay
+		}
+		s.batch, s.hasListedRequests, t.Revision = nil, false, revision
+		return s.files.writeValue(stateFileName, t.storedState)
+	})
+}
+
+// SetEndTime records that the source of code ends at endTime, in that time's location, even if the
+// snapshot ends later. No total or count of code includes that day, until ClearSamples.
+func (s *Store) SetEndTime(code string, endTime time.Time) error {
+	return s.runTransaction(func(t *transaction) error {
+		if s.needs[code] == nil {
+			return nil
+		} else if t.CodeSyncDays == nil {
+			t.CodeSyncDays = map[string]day{}
+		}
+		t.CodeSyncDays[code] = getDay(endTime)
 		return s.files.writeValue(stateFileName, t.storedState)
 	})
 }

@@ -50,6 +50,10 @@ func (s *Store) ReadTable(terms *protocol.Terms) (table *Table, err error) {
 			} else if defect, found := t.Defects[source.Code]; found && defect.Day >= firstDay {
 				return &MissingDataError{source.Column, source.Code, "has an unusable sample: " + defect.Reason}
 			}
+			// Only this read sees the earlier SyncDay, because it writes no state.
+			if syncDay, found := t.CodeSyncDays[source.Code]; found && (source.NeedsCompleteWindow() || source.Aggregate == protocol.AggregateDailySum) {
+				t.SyncDay = min(t.SyncDay, syncDay)
+			}
 		}
 		lagDays := min(max(0, s.today-t.SyncDay), day(terms.Samples.GetMaxLagDays()))
 		table, err = tableBuilder{s.files, t, terms, s.today, s.today - 1 - lagDays}.buildTable()

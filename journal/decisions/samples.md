@@ -84,4 +84,4 @@ With rounds of 1 s and a new export that took 15 s, `device run` missed four rou
 - A device learns of a revocation in the portal only from the exchange. An ineligible one now [keeps no samples](../bugs/ineligible-device-keeps-samples.md). One that lacks data or budget, or whose study is paused, keeps them until it reads its mandates, up to 6 hours later if it is online.
   None of them is uploaded. Hourly reads would still leave a delay, for six times the reads.
 - A watch's and a phone's readings that differ in their times or values both count. Two equal totals at one instant count once.
-- Two files of different patients are detected only by their dates of birth.
+- Two files of different patients that each have a Patient resource are detected only by their dates of birth.

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from test_participant import ArrayWrapper
 
-from fedfence.cells import find_value, is_missing, parse_number
+from fedfence.cells import find_value, is_missing, normalize_value, parse_number
 from fedfence.errors import InvalidDataError
 from fedfence.query import Column, Evaluation, Statistics
 from fedfence.scope import Scope
@@ -166,3 +166,9 @@ def test_element_of_an_object_array_is_unwrapped():
 )
 def test_scalar_is_compared_by_its_text(cell, value):
     assert meets_criterion(cell, "=", value)
+
+
+def test_only_unicode_white_space_surrounds_a_value():
+    assert normalize_value("\u3000\x85 Female\u2009\r\n") == "Female"
+    assert normalize_value("\x1cFemale") == "\x1cFemale"
+    assert not is_missing("\x1f")

@@ -115,9 +115,11 @@ func (i *importer) addElement(element xml.StartElement, kinds map[string]samples
 		}
 	case "ExportDate":
 		exportTime, err := samples.ParseTime(getAttribute(element, "value"))
-		if exportTime.After(i.endTime) {
-			i.endTime = exportTime
+		if err == nil && !i.endTime.IsZero() && !exportTime.Equal(i.endTime) {
+			// The earlier export has the samples that the patient has deleted since.
+			return fmt.Errorf("ExportDate is %s, and another export has %s: keep only the latest export", exportTime.Format(time.DateTime), i.endTime.Format(time.DateTime))
 		}
+		i.endTime = exportTime
 		return err
 	case "Me":
 		sex := strings.TrimPrefix(getAttribute(element, "HKCharacteristicTypeIdentifierBiologicalSex"), "HKBiologicalSex")

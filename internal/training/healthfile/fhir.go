@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,9 +30,13 @@ type resourceHeader struct {
 	ID           string          `json:"id"`
 	Status       json.RawMessage `json:"status"`
 	Meta         struct {
+		VersionID   string `json:"versionId"`
 		LastUpdated string `json:"lastUpdated"`
 	} `json:"meta"`
-	Entries []bundleEntry `json:"entry"`
+	Entries   []bundleEntry     `json:"entry"`
+	Contained []json.RawMessage `json:"contained"`
+	// reportSubject is that of the DiagnosticReport that contains the resource.
+	reportSubject subjectReference
 }
 
 type concept struct {
@@ -67,52 +70,47 @@ type measurement struct {
 
 type observation struct {
 	measurement
-	Subject                             struct{ Reference string }
+	Subject                             subjectReference
+	Identifiers                         []identifier `json:"identifier"`
 	EffectiveDateTime, EffectiveInstant string
 	EffectivePeriod                     struct{ Start, End string }
 	Components                          []measurement `json:"component"`
 }
 
-// version orders the copies of one Observation.
-type version struct {
-	isRetracted bool
-	updateMs    int64
+func (c concept) getFirstCode() string {
+	if len(c.Codings) == 0 {
+		return c.Text
+	}
+	return c.Codings[0].Code
 }
 
-// correctionMarkers are the values that noteCorrection acts on, and the JSON escapes that could spell the last.
-var correctionMarkers = []string{"amended", "corrected", "cancelled", "entered-in-error", http.MethodDelete, `\u004`, `\u005`}
+func (o *observation) getStartText() string {
+	return cmp.Or(o.EffectiveDateTime, o.EffectiveInstant, o.EffectivePeriod.Start, o.EffectivePeriod.End)
+}
 
-// fhirReader first reads the files with one of correctionMarkers, because a correction may come before or after what it replaces.
+type patientResource struct {
+	BirthDate, Gender string
+	Identifiers       []identifier `json:"identifier"`
+}
+
+// fhirReader reads all files twice, because a later version or the Patient may come before or after an Observation.
 type fhirReader struct {
 	*importer
-	// corrections has the last version of each Observation that was amended, retracted or deleted, by ID.
-	corrections map[string]version
-	// subjects has the patient of the current file, as its Observations and its Patient name it.
-	subjects map[string]string
+	versions *versionIndex
+	subjects subjectChecker
 }
 
 func (i *importer) importFHIR() error {
-	r := &fhirReader{importer: i, corrections: map[string]version{}}
-	for _, file := range i.fhirFiles {
-		mayCorrect, err := file.containsAny(i.ctx, correctionMarkers)
-		if err == nil && mayCorrect {
-			err = r.visitFile(file, r.noteCorrection)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, file := range i.fhirFiles {
-		if err := r.visitFile(file, r.addResource); err != nil {
-			return err
+	r := &fhirReader{importer: i, versions: newVersionIndex(), subjects: subjectChecker{patientNames: map[string]string{}}}
+	for _, visit := range []func(bundleEntry, resourceHeader) error{r.indexResource, r.addResource} {
+		for _, file := range i.fhirFiles {
+			r.subjects.beginFile(file)
+			if err := r.visitResources(file, func(entry bundleEntry) error { return visitNested(entry, visit) }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-func (r *fhirReader) visitFile(file inputFile, visit func(bundleEntry, resourceHeader) error) error {
-	r.subjects = map[string]string{}
-	return r.visitResources(file, func(entry bundleEntry) error { return visitNested(entry, visit) })
 }
 
 func visitNested(entry bundleEntry, visit func(bundleEntry, resourceHeader) error) (err error) {
@@ -125,10 +123,41 @@ func visitNested(entry bundleEntry, visit func(bundleEntry, resourceHeader) erro
 	for _, nested := range header.Entries {
 		err = cmp.Or(err, visitNested(nested, visit))
 	}
+	if err == nil && header.ResourceType == "DiagnosticReport" && len(header.Contained) > 0 {
+		err = visitContained(entry, header, visit)
+	}
 	if err != nil {
 		return err
 	}
 	return visit(entry, header)
+}
+
+// visitContained gives the Observations inside a report its version, its retraction, and IDs that begin with its own.
+func visitContained(entry bundleEntry, report resourceHeader, visit func(bundleEntry, resourceHeader) error) error {
+	var content struct{ Subject subjectReference }
+	if err := decodeResource(entry.Resource, &content); err != nil {
+		return err
+	}
+	for _, resource := range report.Contained {
+		var header resourceHeader
+		if err := decodeResource(resource, &header); err != nil {
+			return err
+		} else if header.ResourceType != "Observation" {
+			continue
+		}
+		localID := header.ID
+		header.ID, header.Meta, header.reportSubject = "", report.Meta, content.Subject
+		if reportName := cmp.Or(entry.FullURL, report.ID); reportName != "" && localID != "" {
+			header.ID = reportName + "#" + localID
+		}
+		if report.getStatusRank() == rankRetracted {
+			header.Status = report.Status
+		}
+		if err := visit(bundleEntry{Resource: resource}, header); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func decodeResource(data []byte, value any) error {
@@ -139,37 +168,35 @@ func decodeResource(data []byte, value any) error {
 	return err
 }
 
-func (h resourceHeader) hasStatus(statuses ...string) bool {
-	return slices.Contains(statuses, strings.Trim(string(h.Status), `"`))
+func (h resourceHeader) getStatusRank() statusRank {
+	return statusRanks[strings.Trim(string(h.Status), `"`)]
 }
 
-func (h resourceHeader) getVersion() version {
-	updateTime, _ := samples.ParseTime(h.Meta.LastUpdated) // Without it, a version is the earliest.
-	return version{h.hasStatus("entered-in-error", "cancelled"), updateTime.UnixMilli()}
-}
-
-func (r *fhirReader) noteCorrection(entry bundleEntry, header resourceHeader) error {
-	id, current := header.ID, header.getVersion()
-	if _, path, found := strings.Cut(entry.Request.URL, "Observation/"); found && entry.Request.Method == http.MethodDelete {
-		id, _, _ = strings.Cut(path, "/")
-		current.isRetracted = true
-	} else if header.ResourceType != "Observation" || !current.isRetracted && !header.hasStatus("amended", "corrected") {
-		return nil
-	}
-	if known, found := r.corrections[id]; id != "" && (!found || current.isRetracted || !known.isRetracted && known.updateMs < current.updateMs) {
-		r.corrections[id] = current
-	}
-	return nil
-}
-
-// checkSubject refuses a file with the records of a second person, who signed nothing.
-func (r *fhirReader) checkSubject(resourceType, reference string) error {
-	reference, _, _ = strings.Cut(reference, "/_history/")
-	id := reference[strings.LastIndexAny(reference, "/:")+1:]
-	if r.subjects[resourceType] = cmp.Or(r.subjects[resourceType], id); id != "" && r.subjects[resourceType] != id {
-		return fmt.Errorf("the %s is that of a second patient, expected the records of one", resourceType)
+func (r *fhirReader) indexResource(entry bundleEntry, header resourceHeader) error {
+	r.versions.addDeletion(entry)
+	switch header.ResourceType {
+	case "Patient":
+		var patient patientResource
+		if err := decodeResource(entry.Resource, &patient); err != nil {
+			return err
+		}
+		r.subjects.addPatient(entry, header, patient.Identifiers)
+	case "Observation":
+		var o observation
+		rank := header.getStatusRank()
+		// A retracted Observation is often one that was malformed.
+		if err := decodeResource(entry.Resource, &o); err != nil && rank != rankRetracted {
+			return err
+		}
+		if rank >= rankCorrected || slices.ContainsFunc(append(o.Components, o.measurement), r.needsMeasurement) {
+			r.versions.addVersion(getObservationKey(entry, header, &o), r.versions.getVersion(header, &o))
+		}
 	}
 	return nil
+}
+
+func (r *fhirReader) needsMeasurement(m measurement) bool {
+	return slices.ContainsFunc(m.listCodes(), r.store.NeedsCode)
 }
 
 // locateResource returns a function that adds the position of the current resource to an error.
@@ -180,26 +207,27 @@ func (r *fhirReader) locateResource() func(error) error {
 
 func (r *fhirReader) addResource(entry bundleEntry, header resourceHeader) error {
 	if header.ResourceType == "Patient" {
-		var patient struct{ BirthDate, Gender string }
-		if err := cmp.Or(decodeResource(entry.Resource, &patient), r.checkSubject(header.ResourceType, header.ID)); err != nil {
+		var patient patientResource
+		if err := decodeResource(entry.Resource, &patient); err != nil {
+			return err
+		} else if err := r.subjects.checkSubject(header.ResourceType, r.subjects.addPatient(entry, header, patient.Identifiers)); err != nil {
 			return err
 		}
 		return r.addPerson(patient.BirthDate, patient.Gender, r.locateResource())
-	}
-	current := header.getVersion()
-	correction, isCorrected := r.corrections[header.ID]
-	if header.ResourceType != "Observation" || current.isRetracted || isCorrected && (correction != current || !header.hasStatus("amended", "corrected")) {
+	} else if header.ResourceType != "Observation" || header.getStatusRank() == rankRetracted {
 		return nil
 	}
 	var o observation
-	if err := decodeResource(entry.Resource, &o); err != nil {
+	err := decodeResource(entry.Resource, &o)
+	if err != nil || r.versions.isSuperseded(getObservationKey(entry, header, &o), r.versions.getVersion(header, &o)) {
 		return err
 	}
-	err := r.checkSubject(header.ResourceType, o.Subject.Reference)
+	err = r.subjects.checkSubject(header.ResourceType, cmp.Or(o.Subject.getPatientName(), header.reportSubject.getPatientName()))
 	for _, m := range append(o.Components, o.measurement) {
 		for _, code := range m.listCodes() {
 			if err == nil && r.store.NeedsCode(code) {
 				end, sampleErr := r.addMeasurement(code, &o, m)
+				r.noteSource(code, end, r.stream.file.modificationTime)
 				err = r.noteDefect(code, end, sampleErr, r.locateResource())
 			}
 		}
@@ -228,13 +256,43 @@ func parseDateTime(text string) (time.Time, error) {
 	return samples.ParseTime(text)
 }
 
+// parsePeriod includes the whole of a date at either end. That date is in the zone of the other end, or else in location.
+func parsePeriod(startText, endText string, location *time.Location) (start, end time.Time, err error) {
+	start, startErr := samples.ParseTime(startText)
+	end, endErr := samples.ParseTime(endText)
+	if startErr == nil {
+		location = start.Location()
+	} else if endErr == nil {
+		location = end.Location()
+	}
+	if date, err := time.ParseInLocation(time.DateOnly, startText, location); err == nil {
+		start, startErr = date, nil
+	}
+	if date, err := time.ParseInLocation(time.DateOnly, endText, location); err == nil {
+		end, endErr = date.AddDate(0, 0, 1), nil
+	}
+	return start, end, cmp.Or(startErr, endErr)
+}
+
 // addMeasurement also returns the latest time at which the measurement can have ended.
 func (r *fhirReader) addMeasurement(code string, o *observation, m measurement) (end time.Time, err error) {
-	startText := cmp.Or(o.EffectiveDateTime, o.EffectiveInstant, o.EffectivePeriod.Start, o.EffectivePeriod.End)
+	startText := o.getStartText()
 	endText := cmp.Or(o.EffectivePeriod.End, startText)
-	start, startErr := parseDateTime(startText)
-	end, endErr := parseDateTime(endText)
-	if err := cmp.Or(startErr, endErr); err != nil && !protocol.IsConstantCode(code) {
+	var start time.Time
+	if o.EffectivePeriod.End != "" {
+		start, end, err = parsePeriod(startText, endText, r.store.GetTime().Location())
+	} else {
+		start, err = parseDateTime(startText)
+		end = start
+	}
+	if series := m.ValueSampledData; err == nil && series != nil && series.Period > 0 {
+		// An effective time can be the start of a series. Its points up to the present may be needed.
+		durationMs := min(float64(len(strings.Fields(series.Data)))*series.Period, float64(r.store.GetTime().Sub(start).Milliseconds()))
+		if seriesEnd := start.Add(time.Duration(durationMs * float64(time.Millisecond))); seriesEnd.After(end) {
+			end = seriesEnd
+		}
+	}
+	if err != nil && !protocol.IsConstantCode(code) {
 		// A year or a month alone is harmless if all of it precedes the window.
 		end = r.store.GetTime()
 		if year, yearErr := time.Parse("2006", endText[:min(4, len(endText))]); yearErr == nil && year.Year() < end.Year() {

@@ -11,6 +11,7 @@ import (
 
 // bundleEntry is an element of a Bundle. A resource outside a bundle has only Resource.
 type bundleEntry struct {
+	FullURL  string          `json:"fullUrl"`
 	Resource json.RawMessage `json:"resource"`
 	Request  struct {
 		Method string `json:"method"`

@@ -43,6 +43,8 @@ var (
 type inputFile struct {
 	name string
 	open func() (io.ReadCloser, error)
+	// modificationTime is that of the file on disk that holds it.
+	modificationTime time.Time
 }
 
 type readerPair struct{ raw, decoded *bufio.Reader }
@@ -69,24 +71,6 @@ func (f inputFile) readText(ctx context.Context, read func(*bufio.Reader) error)
 	return nil
 }
 
-// containsAny reports whether the file's text has one of markers, none of which may exceed 64 bytes.
-func (f inputFile) containsAny(ctx context.Context, markers []string) (isFound bool, err error) {
-	const overlapSize = 64
-	err = f.readText(ctx, func(reader *bufio.Reader) error {
-		for {
-			data, err := reader.Peek(bufferSize)
-			isFound = slices.ContainsFunc(markers, func(marker string) bool { return bytes.Contains(data, []byte(marker)) })
-			if isFound || errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			_, _ = reader.Discard(len(data) - overlapSize) // Those bytes are buffered.
-		}
-	})
-	return isFound, err
-}
-
 type cancelableReader struct {
 	ctx    context.Context
 	source io.Reader
@@ -100,7 +84,7 @@ func (r cancelableReader) Read(buffer []byte) (int, error) {
 }
 
 func newDiskFile(filePath string) inputFile {
-	return inputFile{filepath.ToSlash(filePath), func() (io.ReadCloser, error) { return os.Open(filePath) }}
+	return inputFile{name: filepath.ToSlash(filePath), open: func() (io.ReadCloser, error) { return os.Open(filePath) }}
 }
 
 // readStart returns the first characters after any white space.
@@ -171,8 +155,10 @@ func isECGFile(name string) bool {
 type importer struct {
 	ctx   context.Context
 	store *samples.Store
-	// endTime is the date of the latest Apple Health export, or zero. modificationTime is that of the latest file.
+	// endTime is the date of the Apple Health export, or zero. modificationTime is that of the latest file.
 	endTime, modificationTime time.Time
+	// sources has, for each needed code, what its FHIR files tell of its end.
+	sources map[string]codeSource
 	// defects has the latest unusable sample of each code.
 	defects   map[string]defect
 	birthDate string
@@ -181,6 +167,20 @@ type importer struct {
 	stream    *resourceStream
 	fileCount int
 	archives  []io.Closer
+}
+
+// codeSource has the modification time of the newest file with a code, and the end of that code's latest sample.
+type codeSource struct{ modificationTime, sampleEnd time.Time }
+
+func (i *importer) noteSource(code string, sampleEnd, modificationTime time.Time) {
+	source := i.sources[code]
+	if modificationTime.After(source.modificationTime) {
+		source.modificationTime = modificationTime
+	}
+	if sampleEnd.After(source.sampleEnd) {
+		source.sampleEnd = sampleEnd
+	}
+	i.sources[code] = source
 }
 
 // defect is an unusable sample. locateError adds its position, which may need another pass over the file.
@@ -214,7 +214,7 @@ func Import(ctx context.Context, store *samples.Store, sourcePath string) error 
 	if _, err := store.ListRequests(); err != nil {
 		return err
 	}
-	i := &importer{ctx: ctx, store: store, defects: map[string]defect{}}
+	i := &importer{ctx: ctx, store: store, defects: map[string]defect{}, sources: map[string]codeSource{}}
 	defer func() {
 		for _, archive := range i.archives {
 			archive.Close()
@@ -231,6 +231,12 @@ func Import(ctx context.Context, store *samples.Store, sourcePath string) error 
 	if i.endTime.IsZero() {
 		// A file has no sample from after it was written.
 		i.endTime = i.modificationTime
+		for code, source := range i.sources {
+			// A sample belongs to the date at its own offset, and so does the first incomplete day.
+			if err := store.SetEndTime(code, source.modificationTime.In(source.sampleEnd.Location())); err != nil {
+				return err
+			}
+		}
 	}
 	for code, d := range i.defects {
 		if err := store.AddDefect(code, d.end, d.locateError(d.err).Error()); err != nil {
@@ -242,8 +248,12 @@ func Import(ctx context.Context, store *samples.Store, sourcePath string) error 
 
 func (i *importer) importDiskFile(filePath string) error {
 	file := newDiskFile(filePath)
-	if info, err := os.Stat(filePath); err == nil && info.ModTime().After(i.modificationTime) {
-		i.modificationTime = info.ModTime()
+	info, err := os.Stat(filePath)
+	if err != nil {
+		return err
+	}
+	if file.modificationTime = info.ModTime(); file.modificationTime.After(i.modificationTime) {
+		i.modificationTime = file.modificationTime
 	}
 	if start, err := file.readStart(i.ctx); err != nil {
 		return err
@@ -257,7 +267,7 @@ func (i *importer) importDiskFile(filePath string) error {
 	i.archives = append(i.archives, archive)
 	for _, member := range archive.File {
 		if name := strings.ReplaceAll(member.Name, `\`, "/"); isHealthFile(name) {
-			if err := i.importFile(inputFile{file.name + "/" + name, member.Open}); err != nil {
+			if err := i.importFile(inputFile{file.name + "/" + name, member.Open, file.modificationTime}); err != nil {
 				return err
 			}
 		}

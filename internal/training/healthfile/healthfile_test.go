@@ -193,6 +193,17 @@ func TestOnlyCorrectionOfAFileIsFoundAtAnyOffset(t *testing.T) {
 	}
 }
 
+func TestTwoAppleHealthExportsMustHaveOneDate(t *testing.T) {
+	formatExport := func(date string) string {
+		return strings.Replace(appleExport, " <Me ", ` <ExportDate value="`+date+` 08:00:00 +0700"/><Me `, 1)
+	}
+	rows, err := importRows(t, writeFiles(t, t.TempDir(), formatExport("2024-03-30"), formatExport("2024-03-30")), 1, "glucose count")
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"1"}}, rows)
+	_, err = importRows(t, writeFiles(t, t.TempDir(), formatExport("2024-03-30"), formatExport("2024-03-31")), 1, "glucose count")
+	require.ErrorContains(t, err, "keep only the latest export")
+}
+
 func TestOutdatedFHIRFileGivesNoPartialTotal(t *testing.T) {
 	path := writeContent(t, strings.ReplaceAll(bundle, "2024-03-29", "2024-03-10"))
 	rows, err := importRows(t, path, 1, "sleep sum")

@@ -15,6 +15,8 @@ import numpy as np
 from fedfence.containers import FormattedCell
 from fedfence.errors import InvalidDataError
 
+# Unicode's White_Space, as in Go. The default of str.strip also has U+001C to U+001F.
+WHITE_SPACE = "\t\n\v\f\r \x85\xa0\u1680\u2028\u2029\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B)))
 _MISSING_MARKERS = ("", "?", "na", "n/a", "#n/a", "nan", "null")
 _UNKNOWN_PATTERN = re.compile(
     r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]|#[a-z/0]+[!?]|err:[0-9]{3}"
@@ -32,13 +34,13 @@ _GROUPED_NUMBERS = {
 def is_missing(cell: Any) -> bool:
     """Return whether `cell` is empty, a marker such as NA, None, NaN, or the NA or NaT of pandas."""
     if isinstance(cell, str):
-        return cell.strip().lower() in _MISSING_MARKERS
+        return cell.strip(WHITE_SPACE).lower() in _MISSING_MARKERS
     return str(cell) in ("None", "nan", "NaN", "<NA>", "NaT")
 
 
 def is_unknown(cell: Any) -> bool:
     """Return whether `cell` is missing, a spreadsheet error, or a word such as UNK."""
-    return is_missing(cell) or bool(_UNKNOWN_PATTERN.fullmatch(str(cell).strip()))
+    return is_missing(cell) or bool(_UNKNOWN_PATTERN.fullmatch(str(cell).strip(WHITE_SPACE)))
 
 
 def has_digit(text: str) -> bool:
@@ -46,7 +48,7 @@ def has_digit(text: str) -> bool:
 
 
 def normalize_value(cell: Any) -> str:
-    text = unicodedata.normalize("NFC", str(cell)).strip().replace("\u2212", "-")
+    text = unicodedata.normalize("NFC", str(cell)).strip(WHITE_SPACE).replace("\u2212", "-")
     return text.lower() if text.lower() in ("true", "false") else text
 
 
@@ -95,8 +97,8 @@ def find_value(values: Sequence[str], cell: Any) -> int:
 
 def find_spelling(values: Sequence[str], cell: Any, decimal_separator: str) -> int:
     """Like `find_value`, for text that may also have thousands separators, or the format %e."""
-    if isinstance(cell, str) and cell.strip() in values:
-        return values.index(cell.strip())
+    if isinstance(cell, str) and cell.strip(WHITE_SPACE) in values:
+        return values.index(cell.strip(WHITE_SPACE))
     if not isinstance(cell, str) or (number := parse_number(cell, decimal_separator)) is None:
         return find_value(values, cell)
     if _SCIENTIFIC_PATTERN.fullmatch(text := normalize_value(cell)):

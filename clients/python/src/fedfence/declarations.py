@@ -11,7 +11,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from fedfence.cells import find_spelling, find_value, has_digit, is_unknown, normalize_value, parse_number
+from fedfence.cells import WHITE_SPACE, find_spelling, find_value, has_digit, is_unknown, normalize_value, parse_number
 from fedfence.containers import Cell, FormattedCell, NarrowFloat, convert_cell, find_narrow_value
 from fedfence.errors import InvalidDataError
 
@@ -147,7 +147,7 @@ class Declaration:
 
 def _read_date(cell: Cell) -> str:
     """Return the date as it is written, which for a timestamp is the local one."""
-    if match := _DATE_PATTERN.fullmatch(str(cell).strip()):
+    if match := _DATE_PATTERN.fullmatch(str(cell).strip(WHITE_SPACE)):
         with suppress(ValueError):
             return datetime.date.fromisoformat(match[1]).isoformat()
     raise InvalidDataError("a cell is neither a date in the form 2024-03-31 nor a declared missing value")

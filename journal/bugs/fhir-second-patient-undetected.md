@@ -1,0 +1,9 @@
+# A second person's FHIR Observations are published
+
+- **Status:** fixed
+- **Found by:** An independent tester, a model, [against pandas](../measurements/reference-samples-and-graphs.md).
+- **Symptom:** Observations of `Patient/p2` beside `Patient/p1`, in another file, or with a subject that is an identifier, entered a query.
+- **Cause:** Subjects were compared only within a file, only as references, and never with the Patient.
+- **Fix:** Every subject must be a Patient resource of the import, by ID, URL or identifier. Without any Patient, all must be equal. An Apple export's clinical records name the patient once per provider, so only each file is checked there.
+- **Test:** `TestObservationsOfASecondPatientAreRefused`.
+- **Cost:** One person's files from two providers need both Patient resources. Two people who each have a Patient, in separate files, differ only by their dates of birth: nothing else in FHIR separates them from one person at two providers.
