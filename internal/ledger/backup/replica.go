@@ -141,7 +141,7 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, [
 	var linkErr error
 	skipUnused := vfs.CloneSkip(func(path string) bool {
 		isUnused := path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
-			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
+			filepath.Base(path) == storage.QuarantineDirectoryName && path != config.DataDirectory ||
 			filepath.Base(path) == durable.LostAndFoundName ||
 			filepath.Base(path) == lockName // Closing any descriptor of a file releases its lock.
 		// Clone omits a symbolic link without a target, whose volume may only be unmounted.

@@ -1,9 +1,11 @@
 package modelstore
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 )
@@ -11,6 +13,8 @@ import (
 const (
 	progressFormatVersion = 1
 	maxProgressSizeBytes  = 64 << 20
+	// checksumPrefix begins the file, except in earlier releases, which ignore that field.
+	checksumPrefix = `{"checksum":"`
 )
 
 // progress keeps the cost of a restart independent of the store's age. It only
@@ -87,8 +91,23 @@ func (s *Store) getProgressPath() string {
 	return s.config.FS.PathJoin(s.config.Directory, "progress.json")
 }
 
+// addChecksum returns a JSON object with fields, which end with the closing brace, and their checksum.
+func addChecksum(fields []byte) []byte {
+	return fmt.Appendf(nil, `%s%08x",%s`, checksumPrefix, crc32.ChecksumIEEE(fields), fields)
+}
+
+func verifyChecksum(data []byte) error {
+	if _, fields, _ := bytes.Cut(data, []byte(",")); bytes.HasPrefix(data, []byte(checksumPrefix)) && !bytes.Equal(data, addChecksum(fields)) {
+		return errors.New("the content does not match its checksum")
+	}
+	return nil
+}
+
 func (s *Store) loadProgress() {
 	data, err := readFile(s.config.FS, s.getProgressPath(), maxProgressSizeBytes)
+	if err == nil {
+		err = verifyChecksum(data)
+	}
 	if err == nil {
 		err = json.Unmarshal(data, &s.progress)
 	}
@@ -108,7 +127,7 @@ func (s *Store) SaveProgress() error {
 	data, err := json.Marshal(s.progress)
 	s.mutex.Unlock()
 	if err == nil {
-		err = s.files.WriteFile(s.getProgressPath(), data)
+		err = s.files.WriteFile(s.getProgressPath(), addChecksum(data[1:]))
 	}
 	if err != nil {
 		return fmt.Errorf("save model store progress: %w", err)

@@ -99,6 +99,8 @@ type Replica struct {
 	transferPacer admission.TransferPacer
 
 	knownMembers knownMembers
+	// snapshotMutex has a read lock for each incoming snapshot, until the core has accepted or ignored it.
+	snapshotMutex sync.RWMutex
 
 	// lifetime ends with ErrClosed or with a fatal error.
 	lifetime context.Context
@@ -132,6 +134,8 @@ func newStorageOptions(fs vfs.FS, directory, name string) storage.Options {
 	options := storage.Options{FS: fs, Directory: directory, Name: name, SegmentBytes: segmentBytes, GetFileID: raftlog.GetSystemFileID}
 	if _, isMemory := vfs.Root(fs).(*vfs.MemFS); isMemory {
 		options.GetFileID = func(string) (raftlog.FileID, error) { return raftlog.FileID{}, nil }
+	} else {
+		options.GetInodeUsage = storage.GetSystemInodeUsage
 	}
 	return options
 }

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"time"
 
@@ -209,6 +211,23 @@ func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 	r.stepCore(func() { r.core.FinishSnapshot(task, err == nil) })
 }
 
+// prepareForSnapshot keeps received snapshots from accumulating in the space that the next one needs.
+// It refuses a transfer during a restore, and otherwise deletes the snapshots that the core has ignored.
+func (r *Replica) prepareForSnapshot() error {
+	isOnlyTransfer := r.snapshotMutex.TryLock()
+	if isOnlyTransfer {
+		defer r.snapshotMutex.Unlock()
+	}
+	isRestoring := true // A stopped replica takes no input.
+	if r.stepCore(func() { isRestoring = r.core.IsRestoringSnapshot() }); isRestoring {
+		return errors.New("the previous snapshot is not restored yet")
+	}
+	if !isOnlyTransfer {
+		return nil
+	}
+	return r.storage.RemoveSnapshotsThrough(math.MaxUint64)
+}
+
 // peerHandler keeps the methods of transport.Handler out of Replica's API.
 type peerHandler struct{ replica *Replica }
 
@@ -221,6 +240,11 @@ func (h peerHandler) ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelop
 }
 
 func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader, replies io.Writer) error {
+	if err := h.replica.prepareForSnapshot(); err != nil {
+		return err
+	}
+	h.replica.snapshotMutex.RLock()
+	defer h.replica.snapshotMutex.RUnlock()
 	header, err := h.replica.storage.ReceiveSnapshot(reader, replies)
 	if err != nil {
 		return err

@@ -17,6 +17,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
+// SegmentDirectoryName names the subdirectory that a new ledger keeps from a damaged one.
+const SegmentDirectoryName = segmentDirectoryName
+
 // The ledger's directory holds a lock file, the segments, one subdirectory per store, and a
 // marker file that names the current store. Moving the marker is the commit
 // point of RestoreCheckpoint; any other store is garbage.
@@ -156,7 +159,12 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 			return State{}, err
 		}
 		if err := s.db.Checkpoint(directory); err != nil {
-			return State{}, fmt.Errorf("create checkpoint %s: %w", directory, err)
+			err = fmt.Errorf("create checkpoint %s: %w", directory, err)
+			// Only a checkpoint reads some of the files, so a leader would otherwise stay and send no snapshot.
+			if !errors.Is(err, fs.ErrExist) {
+				s.reportStorageFailure(err)
+			}
+			return State{}, err
 		}
 		state, err := l.readCheckpointState(directory, s.stop)
 		if err != nil {

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -144,6 +146,9 @@ func openStore(options Options, segments *segment.Store, directory string, mustE
 	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.EventListener.FlushEnd = s.compactions, s.compactions.recordFlush
 	pebbleOptions.EventListener.BackgroundError = func(err error) {
 		pebbleOptions.Logger.Errorf("background error: %s", err)
+		if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+			s.reportStorageFailure(err)
+		}
 		select {
 		case s.backgroundErrors <- err:
 		default:
@@ -187,6 +192,17 @@ func (s *store) reportError(err error) error {
 		s.stop(err)
 	}
 	return err
+}
+
+// ErrStorageFailed reports a failed flush, compaction or checkpoint, which would otherwise be repeated without end.
+var ErrStorageFailed = errors.New("the ledger's storage failed")
+
+// reportStorageFailure stops the store, unless err is the exhaustion of a resource. The next start finds any damage.
+func (s *store) reportStorageFailure(err error) {
+	number, _ := errors.AsType[syscall.Errno](err)
+	if !slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, number) {
+		s.stop(fmt.Errorf("%w: %w", ErrStorageFailed, err))
+	}
 }
 
 // flushBatches makes every committed batch durable.

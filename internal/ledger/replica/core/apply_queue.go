@@ -20,6 +20,7 @@ type applyQueue struct {
 	started bool
 
 	appliedIndex uint64
+	backlog      applyBacklog
 
 	unflushedBytes int
 	flushing       bool

@@ -13,7 +13,7 @@ const (
 	// Beyond maxLeaderQueueBytes of unanswered requests the leader drops new ones. Their senders repeat them.
 	maxLeaderQueueBytes = 128 << 20
 	// The leader steps aside if a follower's disk is ahead of its own, or its ledger
-	// applies nothing while a follower's is ahead, for this long.
+	// applies nothing of its term while a follower's is ahead, for this long.
 	maxWriteLagTicks = 8
 	maxApplyLagTicks = 40
 )
@@ -212,10 +212,11 @@ func (c *Core) advanceLeadership() bool {
 
 func (c *Core) finishLeaderEntry(entry *peerv1.LogEntry, results []*v1.Result) {
 	l := c.leadership
-	l.applyLagTicks = 0
+	// Applying the entries of earlier terms answers no request, so it is not progress.
 	if entry.Term != l.term {
 		return
 	}
+	l.applyLagTicks = 0
 	if !l.isReady {
 		l.isReady = true
 		for _, request := range l.early {

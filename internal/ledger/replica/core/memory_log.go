@@ -12,8 +12,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 )
 
-// entryOverheadBytes approximates the memory of an entry beyond its data.
-const entryOverheadBytes = 128
+const entryOverheadBytes = raftlog.EntryOverheadBytes
 
 // memoryLog is Raft's view of the log. It includes writes that are not yet
 // durable, which is safe because Raft reads those from its own unstable log.

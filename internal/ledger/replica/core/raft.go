@@ -103,7 +103,8 @@ func (c *Core) processReady() {
 func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.identity.RaftId {
 		c.stepLocalMessage(message)
-	} else if recipient := c.findPeer(c.latestMembership.findByID(message.GetTo()).GetName()); recipient != nil && !c.dropsRepeatedAppend(recipient, message) {
+	} else if recipient := c.findPeer(c.latestMembership.findByID(message.GetTo()).GetName()); recipient != nil &&
+		!c.dropsAppendResponse(message) && !c.dropsRepeatedAppend(recipient, message) {
 		c.sendRaftMessage(recipient, message)
 	}
 }

@@ -30,6 +30,7 @@ type diskProgress struct {
 }
 
 func (c *Core) tickDiskProgress() {
+	c.tickApplyBacklog()
 	p := &c.diskProgress
 	if c.writes.inFlight != nil {
 		p.writeTicks++

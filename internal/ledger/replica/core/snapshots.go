@@ -70,3 +70,6 @@ func (c *Core) ReceiveSnapshot(header *peerv1.SnapshotHeader) {
 		Type: raftpb.MsgSnap.Enum(), From: new(header.FromRaftId), To: new(header.ToRaftId), Term: new(header.Term), Snapshot: snapshot,
 	})
 }
+
+// IsRestoringSnapshot reports whether the log names a snapshot that the ledger has yet to restore.
+func (c *Core) IsRestoringSnapshot() bool { return c.applies.appliedIndex < c.log.getBaseIndex() }

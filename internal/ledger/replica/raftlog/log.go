@@ -44,6 +44,8 @@ type Options struct {
 	GetFileID    func(path string) (FileID, error)
 	// IgnoresWatermark is for salvaging the intact records of a copy that will never vote.
 	IgnoresWatermark bool
+	// MaxLoadedBytes, unless 0, bounds the memory of Content.Entries, by omitting the oldest committed ones.
+	MaxLoadedBytes int
 }
 
 // Log is the writer. PrepareSegment and VerifySegments may run concurrently with the other methods,
@@ -105,6 +107,15 @@ func (l *Log) publishSyncedEnd() {
 // at most maxRemovalCount, and leaves the others to later calls.
 func (l *Log) CompactSegments(index uint64) error {
 	const maxRemovalCount = 8
+	return l.removeSegments(index, maxRemovalCount)
+}
+
+// CompactAllSegments is CompactSegments without its limit.
+func (l *Log) CompactAllSegments(index uint64) error {
+	return l.removeSegments(index, len(l.segments))
+}
+
+func (l *Log) removeSegments(index uint64, maxRemovalCount int) error {
 	for count := 0; count < maxRemovalCount && len(l.segments) > 1 && l.segments[1].previousIndex <= index; count++ {
 		l.firstSegmentNumber.Store(l.segments[1].number)
 		if err := l.options.FS.Remove(l.getSegmentPath(l.segments[0].number)); err != nil {

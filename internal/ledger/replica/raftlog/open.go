@@ -14,38 +14,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 )
 
-// Content is the durable state of a log.
-type Content struct {
-	Identity  *peerv1.Identity
-	HardState *peerv1.HardState
-	// Base is the entry before Entries.
-	Base    *peerv1.EntryID
-	Entries []*peerv1.LogEntry
-}
-
-// GetLastIndex returns the index of the last entry, or of Base.
-func (c *Content) GetLastIndex() uint64 {
-	return c.Base.GetIndex() + uint64(len(c.Entries))
-}
-
-func (c *Content) applyRecord(record *peerv1.LogRecord) error {
-	if record.Snapshot != nil {
-		c.Base, c.Entries = record.Snapshot, nil
-	}
-	for _, entry := range record.Entries {
-		switch {
-		case entry.Index > c.GetLastIndex()+1:
-			return fmt.Errorf("%w: entry %d follows entry %d", ErrCorrupt, entry.Index, c.GetLastIndex())
-		case entry.Index <= c.Base.GetIndex():
-			// The entry replaced one in a segment that has since been compacted.
-			c.Base, c.Entries = &peerv1.EntryID{Term: entry.Term, Index: entry.Index}, nil
-		default:
-			c.Entries = append(c.Entries[:entry.Index-c.Base.GetIndex()-1], entry)
-		}
-	}
-	return nil
-}
-
 // Open reads the log in options.Directory, or creates one for the replica name.
 // If the files are a copy, it durably sets Identity.RollbackSuspected.
 // It changes no file if it returns ErrCorrupt or ErrOtherCluster.
@@ -118,6 +86,25 @@ func (l *Log) openFiles(tail segmentTail, durableEnd *watermark) error {
 	return l.AppendRecord(&peerv1.LogRecord{HasWatermark: true})
 }
 
+// ScanUnloadedEntries reads the segments again, and calls visit in order with the committed entries that Open omitted.
+// Those may begin with entries before Content.GetStoredBaseIndex.
+func (l *Log) ScanUnloadedEntries(visit func(*peerv1.LogEntry) error) error {
+	var unloaded []*peerv1.LogEntry
+	reader, content := &Log{options: l.options}, &Content{onUnload: func(entry *peerv1.LogEntry) { unloaded = append(unloaded, entry) }}
+	for _, stored := range l.segments {
+		if _, err := reader.readSegment(stored.number, content); err != nil {
+			return err
+		}
+		for _, entry := range unloaded {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+		unloaded = nil
+	}
+	return nil
+}
+
 // segmentTail is what the last records of a segment say about it.
 type segmentTail struct {
 	fingerprint uint64
@@ -153,6 +140,7 @@ func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, er
 			return tail, err
 		}
 		l.trackRecord(record)
+		content.unloadEntries(l.options.MaxLoadedBytes, l.hardState.GetCommit())
 		if record.FileFingerprint != 0 {
 			tail.fingerprint = record.FileFingerprint
 		}

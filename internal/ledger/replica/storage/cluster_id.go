@@ -17,10 +17,10 @@ import (
 
 // checkLoggedWrites returns an error if a signed write names another cluster, because a replay would reject it.
 // If the log has a cluster ID, it checks only the entries after appliedIndex.
-func (s *Storage) checkLoggedWrites(content *raftlog.Content, appliedIndex uint64) error {
+func (s *Storage) checkLoggedWrites(identity *peerv1.Identity, entries []*peerv1.LogEntry, appliedIndex uint64) error {
 	cluster := protocol.Cluster{ID: s.options.Cluster, PreviousIDs: s.options.PreviousClusters}
-	for _, entry := range content.Entries {
-		if len(content.Identity.GetClusterId()) > 0 && entry.Index <= appliedIndex {
+	for _, entry := range entries {
+		if len(identity.GetClusterId()) > 0 && entry.Index <= appliedIndex {
 			continue
 		}
 		decoded, _ := core.DecodeEntry(entry) // RunApplyTask reports the error if the entry commits.

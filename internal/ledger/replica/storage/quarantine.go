@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -26,9 +28,9 @@ func isDamage(err error) bool {
 	return errors.Is(err, statemachine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) || statemachine.IsReadFailure(err)
 }
 
-// CheckLedger returns an error if the ledger has been found corrupt or unreadable. The error is fatal.
+// CheckLedger returns an error if the ledger has been found corrupt, unreadable or unwritable. The error is fatal.
 func (s *Storage) CheckLedger() error {
-	if err := s.ledger.GetFailure(); isDamage(err) {
+	if err := s.ledger.GetFailure(); isDamage(err) || errors.Is(err, statemachine.ErrStorageFailed) {
 		return s.RecordDamage(err)
 	}
 	if err := s.snapshotDamage.Load(); err != nil {
@@ -85,6 +87,12 @@ func (s *Storage) CountDivergedLedgers() (count int) {
 			count++
 		}
 	}
+	names, _ = s.options.FS.List(s.options.getPath(StateDirectoryName, QuarantineDirectoryName))
+	for _, name := range names {
+		if _, err := s.options.FS.Stat(s.options.getPath(StateDirectoryName, QuarantineDirectoryName, name, divergenceMarkerName)); err == nil {
+			count++
+		}
+	}
 	return count
 }
 
@@ -121,19 +129,17 @@ func (s *Storage) quarantineData(cause error) error {
 	options := s.options
 	// Closing damaged data may fail for the same reason.
 	_ = s.closeData()
-	var destination string
-	for number := 1; ; number++ {
-		destination = options.getPath(QuarantineDirectoryName, strconv.Itoa(number))
-		if _, err := options.FS.Stat(destination); err != nil {
-			break
-		}
-	}
+	destination := findQuarantinePath(options.FS, options.Directory)
 	options.Logger.Error("setting damaged data aside and rejoining empty", "destination", destination, "error", cause)
 	if err := durablevfs.CreateDirectory(options.FS, destination); err != nil {
 		return errors.Join(cause, err)
 	}
 	for _, name := range []string{LogDirectoryName, snapshotDirectoryName, StateDirectoryName} {
-		if err := options.FS.Rename(options.getPath(name), options.FS.PathJoin(destination, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := options.FS.Rename(options.getPath(name), options.FS.PathJoin(destination, name))
+		if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV) {
+			err = s.quarantineContent(options.getPath(name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(cause, err)
 		}
 	}
@@ -141,4 +147,34 @@ func (s *Storage) quarantineData(cause error) error {
 		return err
 	}
 	return statemachine.MoveSegments(options.FS, options.FS.PathJoin(destination, StateDirectoryName), options.getPath(StateDirectoryName))
+}
+
+// findQuarantinePath returns the first unused numbered directory in the quarantine of directory.
+func findQuarantinePath(fileSystem vfs.FS, directory string) string {
+	for number := 1; ; number++ {
+		path := fileSystem.PathJoin(directory, QuarantineDirectoryName, strconv.Itoa(number))
+		if _, err := fileSystem.Stat(path); err != nil {
+			return path
+		}
+	}
+}
+
+// quarantineContent empties a directory that cannot be moved, such as a mount point, into a quarantine
+// inside it. A copy to another volume would need free space, and would fail for an unreadable file.
+func (s *Storage) quarantineContent(directory string) error {
+	fileSystem, destination := s.options.FS, findQuarantinePath(s.options.FS, directory)
+	s.options.Logger.Warn("the directory cannot be moved, so its files stay on its volume", "destination", destination)
+	names, err := fileSystem.List(directory)
+	if err = errors.Join(err, durablevfs.CreateDirectory(fileSystem, destination)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name == QuarantineDirectoryName || name == durable.LostAndFoundName || name == statemachine.SegmentDirectoryName {
+			continue
+		}
+		if err := fileSystem.Rename(fileSystem.PathJoin(directory, name), fileSystem.PathJoin(destination, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(durablevfs.SyncDirectory(fileSystem, destination), durablevfs.SyncDirectory(fileSystem, directory))
 }

@@ -3,20 +3,36 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Two mechanisms keep disk space for consent writes. Models and snapshots are
+// Two mechanisms keep disk space for consent writes. Models are
 // refused first, and a ballast file is given up when something else fills the disk.
 const (
 	maxReservedBytes = 512 << 20
 	// minStartBytes is the free space for the files that Pebble writes when it opens. It panics without it.
 	minStartBytes = 1 << 20
 	ballastName   = "ballast"
+	// The reserve and a start also need inodes.
+	maxReservedInodes = 1024
+	minStartInodes    = 8
 )
 
-// computeReserve returns the free space that models and snapshots may not use, and the size of the ballast.
+// InodeUsage counts the inodes of a file system. TotalCount is 0 if it has no limit.
+type InodeUsage struct{ FreeCount, TotalCount uint64 }
+
+// GetSystemInodeUsage is the Options.GetInodeUsage of the operating system. It returns the zero value after an error.
+func GetSystemInodeUsage(path string) InodeUsage {
+	var usage syscall.Statfs_t
+	if syscall.Statfs(path, &usage) != nil {
+		return InodeUsage{}
+	}
+	return InodeUsage{FreeCount: usage.Ffree, TotalCount: usage.Files}
+}
+
+// computeReserve returns the free space that models may not use, and the size of the ballast.
 func computeReserve(usage vfs.DiskUsage) (reservedBytes, ballastBytes uint64) {
 	reservedBytes = min(maxReservedBytes, usage.TotalBytes/8)
 	return reservedBytes, reservedBytes / 4
@@ -28,17 +44,47 @@ var ErrDiskReserved = errors.New("remaining disk space is reserved for consent w
 // CheckDiskSpace returns ErrDiskReserved if sizeBytes more would use the reserve.
 // A file system that does not report its usage has no reserve.
 func (s *Storage) CheckDiskSpace(sizeBytes uint64) error {
-	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	reservedBytes, _ := computeReserve(usage)
-	if err == nil && (usage.AvailBytes < reservedBytes || usage.AvailBytes-reservedBytes < sizeBytes) {
-		return fmt.Errorf("%w: %d bytes are free, %d are reserved and %d were requested", ErrDiskReserved, usage.AvailBytes, reservedBytes, sizeBytes)
+	return s.checkReserve(sizeBytes, 1)
+}
+
+// checkSnapshotSpace leaves only a quarter of the reserve. A replica takes no consent write
+// until it has its snapshot, and the restore frees the space of the previous ledger.
+func (s *Storage) checkSnapshotSpace(sizeBytes uint64) error {
+	return s.checkReserve(sizeBytes, 4)
+}
+
+func (s *Storage) checkReserve(sizeBytes, reserveDivisor uint64) error {
+	err := s.checkVolumes(sizeBytes, func(usage vfs.DiskUsage, inodes InodeUsage) (uint64, uint64) {
+		reservedBytes, _ := computeReserve(usage)
+		return reservedBytes / reserveDivisor, min(maxReservedInodes, inodes.TotalCount/4) / reserveDivisor
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDiskReserved, err)
 	}
 	return nil
 }
 
 func (s *Storage) checkStartSpace() error {
-	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil && usage.AvailBytes < minStartBytes {
-		return fmt.Errorf("the disk of %s is full: %d bytes are free, and a start needs %d", s.options.Directory, usage.AvailBytes, minStartBytes)
+	if err := s.checkVolumes(0, func(vfs.DiskUsage, InodeUsage) (uint64, uint64) { return minStartBytes, minStartInodes }); err != nil {
+		return fmt.Errorf("the disk of %s is full: %w", s.options.Directory, err)
+	}
+	return nil
+}
+
+// checkVolumes returns an error unless the minimum remains free after sizeBytes more. The ledger may have a volume of its own.
+func (s *Storage) checkVolumes(sizeBytes uint64, getMinimum func(vfs.DiskUsage, InodeUsage) (minBytes, minInodes uint64)) error {
+	for _, directory := range []string{s.options.Directory, s.options.getPath(StateDirectoryName)} {
+		usage, err := s.options.FS.GetDiskUsage(directory)
+		var inodes InodeUsage
+		if s.options.GetInodeUsage != nil {
+			inodes = s.options.GetInodeUsage(directory)
+		}
+		switch minBytes, minInodes := getMinimum(usage, inodes); {
+		case err == nil && (usage.AvailBytes < minBytes || usage.AvailBytes-minBytes < sizeBytes):
+			return fmt.Errorf("%d bytes are free, %d must remain and %d were requested", usage.AvailBytes, minBytes, sizeBytes)
+		case inodes.TotalCount > 0 && inodes.FreeCount < minInodes:
+			return fmt.Errorf("%d inodes are free, and %d must remain", inodes.FreeCount, minInodes)
+		}
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ const (
 	// partialName is the directory that keeps the files of an interrupted transfer for the next one.
 	partialName             = "partial"
 	resumableClusterVersion = 2
+	// incomingName is the copy that restoreSnapshot makes. It is in the ledger's directory, which may be another volume.
+	incomingName = "incoming"
 )
 
 func (s *Storage) getSnapshotPath(index uint64) string {
@@ -99,7 +101,7 @@ func (s *Storage) ReceiveSnapshot(reader *bufio.Reader, replies io.Writer) (head
 	}
 	transfer := fileTransfer{fileSystem, directory, header, reader, replies}
 	heldFlags, missingBytes, err := transfer.prepareDirectory()
-	if err = errors.Join(err, s.CheckDiskSpace(missingBytes)); err != nil {
+	if err = errors.Join(err, s.checkSnapshotSpace(missingBytes)); err != nil {
 		return nil, err
 	}
 	if err := transfer.receiveFiles(heldFlags); err != nil {
@@ -127,8 +129,11 @@ func (s *Storage) removePartialSnapshot() error {
 // restoreSnapshot gives the ledger a linked copy to consume, so that a crash
 // during the restore leaves the snapshot for the next attempt.
 func (s *Storage) restoreSnapshot(index uint64) error {
-	directory := s.newTransferPath()
-	_, err := vfs.Clone(s.options.FS, s.options.FS, s.getSnapshotPath(index), directory, vfs.CloneSync, vfs.CloneTryLink)
+	directory := s.options.getPath(StateDirectoryName, incomingName)
+	err := s.options.FS.RemoveAll(directory)
+	if err == nil {
+		_, err = vfs.Clone(s.options.FS, s.options.FS, s.getSnapshotPath(index), directory, vfs.CloneSync, vfs.CloneTryLink)
+	}
 	if err == nil {
 		err = s.ledger.RestoreCheckpoint(directory, index)
 	}
@@ -147,10 +152,14 @@ func (s *Storage) removeTransfers() error {
 }
 
 func (s *Storage) removeObsoleteSnapshots() error {
-	appliedIndex := s.ledger.GetState().AppliedIndex
+	return s.RemoveSnapshotsThrough(s.ledger.GetState().AppliedIndex)
+}
+
+// RemoveSnapshotsThrough deletes the received snapshots up to lastIndex. None of them may await its restore.
+func (s *Storage) RemoveSnapshotsThrough(lastIndex uint64) error {
 	return s.removeSnapshots(func(name string) bool {
 		index, err := strconv.ParseUint(name, 10, 64)
-		return err == nil && index <= appliedIndex
+		return err == nil && index <= lastIndex
 	})
 }
 

@@ -34,6 +34,8 @@ const (
 	lockName                = "LOCK"
 )
 
+const defaultMaxLoadedLogBytes = 512 << 20
+
 // Options configures a Storage.
 type Options struct {
 	FS        vfs.FS
@@ -52,7 +54,11 @@ type Options struct {
 	IgnoresWatermark bool
 	SegmentBytes     int
 	GetFileID        func(path string) (raftlog.FileID, error)
-	Logger           *slog.Logger
+	// GetInodeUsage may be nil.
+	GetInodeUsage func(path string) InodeUsage
+	// MaxLoadedLogBytes is raftlog.Options.MaxLoadedBytes. It defaults to 512 MiB.
+	MaxLoadedLogBytes int
+	Logger            *slog.Logger
 }
 
 // Storage is an open data directory. RunWriteTask, RunApplyTask and FlushLedger each have one caller
@@ -80,7 +86,7 @@ func (o Options) getPath(names ...string) string {
 func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
 	return raftlog.Open(raftlog.Options{
 		FS: o.FS, Directory: o.getPath(LogDirectoryName), Cluster: o.Cluster, SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID,
-		IgnoresWatermark: o.IgnoresWatermark,
+		IgnoresWatermark: o.IgnoresWatermark, MaxLoadedBytes: cmp.Or(o.MaxLoadedLogBytes, defaultMaxLoadedLogBytes),
 	}, o.Name)
 }
 
@@ -174,7 +180,7 @@ func (s *Storage) openData() (content *raftlog.Content, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.checkLoggedWrites(content, stored.AppliedIndex), s.checkLogContinues(content, stored)); err != nil {
+	if err := cmp.Or(s.checkLoggedWrites(content.Identity, content.Entries, stored.AppliedIndex), s.checkLogContinues(content, stored)); err != nil {
 		return nil, err
 	}
 	if s.ledger, err = statemachine.Open(ledgerOptions); err != nil {
@@ -195,34 +201,18 @@ func (s *Storage) openData() (content *raftlog.Content, err error) {
 // checkLogContinues returns an error unless the log, or the snapshot that it names, continues a ledger with state.
 func (s *Storage) checkLogContinues(content *raftlog.Content, state statemachine.State) error {
 	baseIndex, commitIndex := content.Base.GetIndex(), max(content.HardState.GetCommit(), state.AppliedIndex)
-	if state.AppliedIndex < baseIndex {
-		if _, err := s.options.FS.Stat(s.getSnapshotPath(baseIndex)); err != nil {
-			return fmt.Errorf("%w: it ends at index %d and the log begins after index %d", statemachine.ErrCorrupt, state.AppliedIndex, baseIndex)
+	if storedIndex := content.GetStoredBaseIndex(); state.AppliedIndex < storedIndex {
+		if _, err := s.options.FS.Stat(s.getSnapshotPath(storedIndex)); err != nil {
+			return fmt.Errorf("%w: it ends at index %d and the log begins after index %d", statemachine.ErrCorrupt, state.AppliedIndex, storedIndex)
 		}
 	}
 	if commitIndex > content.GetLastIndex() {
 		return fmt.Errorf("%w: it ends at index %d, before the committed index %d", raftlog.ErrCorrupt, content.GetLastIndex(), commitIndex)
 	}
-	if state.AppliedIndex > baseIndex && content.Entries[state.AppliedIndex-baseIndex-1].Term != state.AppliedTerm {
-		return fmt.Errorf("%w: entry %d is not the one that the ledger applied", raftlog.ErrCorrupt, state.AppliedIndex)
+	if state.AppliedIndex > baseIndex {
+		return checkAppliedEntry(content.Entries[state.AppliedIndex-baseIndex-1], state)
 	}
 	return nil
-}
-
-func (s *Storage) replayContent(content *raftlog.Content) error {
-	baseIndex := content.Base.GetIndex()
-	if s.ledger.GetState().AppliedIndex < baseIndex {
-		if err := s.restoreSnapshot(baseIndex); err != nil {
-			return err
-		}
-	}
-	if err := s.storeClusterID(content); err != nil {
-		return err
-	}
-	appliedIndex := s.ledger.GetState().AppliedIndex
-	commitIndex := max(content.HardState.GetCommit(), appliedIndex)
-	_, err := s.RunApplyTask(&core.ApplyTask{Entries: content.Entries[appliedIndex-baseIndex : commitIndex-baseIndex]})
-	return errors.Join(err, s.removeObsoleteSnapshots())
 }
 
 // GetLedger returns the ledger, which stays the same until Close.

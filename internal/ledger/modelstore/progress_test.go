@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugFlippedBitInTheProgressFileRefusesOpenRounds(t *testing.T) {
+func TestFlippedBitInTheProgressFileRefusesNoRound(t *testing.T) {
 	f := newStudyFixture(t)
 	f.publishModel([]byte("first"))
 	require.NoError(t, f.DeleteEndedCandidates())
@@ -16,6 +16,12 @@ func TestKnownBugFlippedBitInTheProgressFileRefusesOpenRounds(t *testing.T) {
 	require.NoError(t, err)
 	f.overwriteFile(f.getProgressPath(), strings.Replace(string(content), `"cleaned_round":1`, `"cleaned_round":9`, 1))
 	f.crashAndReopen()
-	require.ErrorIs(t, f.StageModel(studyID, f.ledger.openRound(), []byte("second")), ErrRoundEnded,
-		"if the damage is now detected, update damaged-progress-file-stops-publication.md")
+	require.NoError(t, f.StageModel(studyID, f.ledger.openRound(), []byte("second")))
+}
+
+func TestProgressFileOfAnEarlierReleaseIsUsed(t *testing.T) {
+	f := newStudyFixture(t)
+	f.overwriteFile(f.getProgressPath(), `{"format_version":1,"studies":{"1":{"next_version":1}}}`)
+	f.openStore()
+	require.EqualValues(t, 1, f.getProgress(studyID).NextVersion)
 }
