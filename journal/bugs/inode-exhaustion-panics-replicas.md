@@ -1,7 +1,9 @@
 # Models take the last inodes, and every replica then panics at its start
 
-- **Status:** open. Its case fails on cluster version 4, and no fix was tried
+- **Status:** fixed
 - **Found by:** An independent tester, a model.
 - **Symptom:** With no inode and 95% of the bytes free, `status` exited with 0. All three replicas panicked at a restart, and a revocation failed.
 - **Cause:** The disk reserve, the ballast and the alerts count only bytes.
-- **Test:** `TestKnownBugStartWithoutFreeInodesPanics` shows it.
+- **Fix:** The reserve also has 1,024 inodes, or a quarter of a smaller volume. A start with fewer than 8 exits with a message. Both also cover a `state/` on its own volume.
+- **Test:** `TestInodesAreReservedForConsentWrites` failed without the fix. The case passes, and `status` exits with 1.
+- **Cost:** The ballast and the alerts on `disk_free_bytes` still count only bytes. If another program takes the last inodes, the operator must free some.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
@@ -196,10 +197,28 @@ func (r *Replica) pollModels() error {
 	return nil
 }
 
+type observedWriter struct {
+	io.Writer
+	beforeWrite func()
+}
+
+func (w observedWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	return w.Writer.Write(data)
+}
+
 func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 	start := time.Now()
 	err := r.transport.SendSnapshot(task.Address, func(stream io.ReadWriter) error {
-		return r.storage.SendSnapshot(r.lifetime, task, r.transferPacer.WrapWriter(stream), stream)
+		r.stepCore(r.core.BeginCheckpoint)
+		var once sync.Once
+		finishCheckpoint := func(isCreated bool) {
+			once.Do(func() { r.stepCore(func() { r.core.FinishCheckpoint(isCreated) }) })
+		}
+		defer finishCheckpoint(false)
+		// The first write follows the checkpoint.
+		writer := observedWriter{r.transferPacer.WrapWriter(stream), func() { finishCheckpoint(true) }}
+		return r.storage.SendSnapshot(r.lifetime, task, writer, stream)
 	})
 	if err == nil {
 		r.metrics.sentSnapshots.Inc()

@@ -27,10 +27,13 @@ type diskProgress struct {
 	appliedIndex   uint64
 	// ledTerm is the last term in which this process led, or 0.
 	ledTerm uint64
+
+	checkpoints checkpointProgress
 }
 
 func (c *Core) tickDiskProgress() {
 	c.tickApplyBacklog()
+	c.tickCheckpoints()
 	p := &c.diskProgress
 	if c.writes.inFlight != nil {
 		p.writeTicks++

@@ -201,6 +201,11 @@ func (p *process) sendSnapshot(task core.SnapshotTask) {
 	c, sender := p.replica.cluster, p.replica.Name
 	recipient, isDelivered := c.findReplica(task.Address), false
 	p.scheduleInput(maxSnapshotDuration+c.Network.MinDelay, func() { p.core.FinishSnapshot(task, isDelivered) })
+	if p.replica.FailsCheckpoints {
+		p.core.BeginCheckpoint()
+		p.core.FinishCheckpoint(false)
+		return
+	}
 	if p.replica.DiskStalled || recipient != nil && (recipient.DiskStalled || recipient.RefusesSnapshots) {
 		return
 	}

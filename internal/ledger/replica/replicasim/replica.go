@@ -37,6 +37,8 @@ type Replica struct {
 	DiskStalled bool
 	// RefusesSnapshots fails the snapshots to the replica, as a disk below its reserve does.
 	RefusesSnapshots bool
+	// FailsCheckpoints fails only the snapshots from the replica.
+	FailsCheckpoints bool
 	// SnapshotDelay lengthens the transfer of each snapshot from the replica.
 	SnapshotDelay time.Duration
 	// CommandApplyLatency is the time that applying one command takes.

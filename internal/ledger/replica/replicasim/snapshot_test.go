@@ -40,3 +40,17 @@ func TestFollowerWithoutItsSnapshotIsStalled(t *testing.T) {
 		s.waitUntil(time.Minute, func() bool { return follower.ReceivedSnapshotCount > 0 && !follower.GetStatus().Stalled })
 	})
 }
+
+func TestLeaderThatCreatesNoCheckpointPassesTheLeadershipOn(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		leader, follower := replicas[0], replicas[1]
+		leader.FailsCheckpoints = true
+		follower.CrashProcess()
+		s.enrollPatients(leader, 600)
+		s.RunFor(5 * time.Second)
+		follower.StartProcess()
+		s.waitUntil(30*time.Second, func() bool { return follower.ReceivedSnapshotCount > 0 })
+		s.checkHistory(s.Replicas...)
+	})
+}
