@@ -9,6 +9,5 @@
 - **Rejected:** Refusing only if the remaining values are constant misses a column of 0 and 0.001 with four values of 0.075. Using `ranges` for every column that has one would change the scales of ordinary studies.
   Below 20 rows, a fourfold change happens by chance, as in 50, 51 and 70. There the column keeps the coarse statistics of all rows, unless a value is implausible by the others.
 - **Test:** `TestColumnWhoseScaleDependsOnSingleRowsNeedsARange` and `TestOrdinaryColumnsOfAPrivateSampleNeedNoRange`.
-- **Cost:** More study files need `ranges`. A scale that equals a sixth of the range shows devices that the column is constant, nearly empty or has an extreme value, but not that value.
-  `TestDominantSampleRowDoesNotChangeTheInitialModel` therefore compares 740,000 with 2,000 under a wide range, and no longer with a typical row.
+- **Cost:** More study files need `ranges`. A scale that showed an extreme value was [fixed later](sample-data-leaks-to-devices.md).
 - **Remains:** Without `ranges`, a column that is constant in the whole sample keeps the fallback of earlier releases. The sample cannot distinguish it from a rare binary feature.

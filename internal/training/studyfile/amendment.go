@@ -80,7 +80,7 @@ func compareModels(actualFile, expectedFile []byte) (learningRate float64, err e
 		}
 		actualSpec.Version, actualSpec.LearningRate = expectedSpec.Version, expectedSpec.LearningRate
 		// Earlier releases did not store these.
-		actualSpec.MaxInputNorm = expectedSpec.MaxInputNorm
+		actualSpec.MaxInputNorm, actualSpec.NormalizesResiduals = expectedSpec.MaxInputNorm, expectedSpec.NormalizesResiduals
 		actualSpec.CommonMissingValues = expectedSpec.CommonMissingValues
 		actualSpec.LabelMagnitude, actualSpec.ExactColumns = expectedSpec.LabelMagnitude, expectedSpec.ExactColumns
 		ignoreRounding(&actualSpec.Label, expectedSpec.Label)

@@ -149,7 +149,7 @@ func (b *builder) addTrainingDefaults(request *fedfencev1.CreateStudyRequest) (e
 		}
 	}
 	if err == nil && b.isBuiltIn() && b.Model.LearningRate == 0 {
-		b.spec.LearningRate, b.spec.MaxInputNorm = learningRate, plan.ComputeMaxInputNorm()
+		b.spec.LearningRate, b.spec.MaxInputNorm, b.spec.NormalizesResiduals = learningRate, plan.ComputeMaxInputNorm(), plan.NormalizesResiduals()
 		request.InitialModel, err = b.spec.EncodeModel(b.model.Parameters, b.model.Metadata)
 	}
 	return err

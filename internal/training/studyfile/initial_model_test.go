@@ -35,7 +35,7 @@ func TestPrivateStudyRefusesASampleThatDisclosesOneRow(t *testing.T) {
 
 func TestDominantSampleRowDoesNotChangeTheInitialModel(t *testing.T) {
 	for modelKeys, viralLoads := range map[string][2]string{
-		"": {"30", "400"}, ", ranges: {viral_load: [0, 500]}": {"30", "400"}, ", ranges: {viral_load: [0, 1e6]}": {"2000", "740000"},
+		"": {"30", "400"}, ", ranges: {viral_load: [0, 500]}": {"30", "400"}, ", ranges: {viral_load: [0, 1e6]}": {"30", "740000"},
 	} {
 		otherPath, _ := writeClinicStudy(t, modelKeys, viralLoads[0]+",asthma,mild")
 		path, definition := writeClinicStudy(t, modelKeys, viralLoads[1]+",asthma,mild")

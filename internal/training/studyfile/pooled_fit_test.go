@@ -251,6 +251,20 @@ func TestSmallCohortPredictsTheObservedRiskWithAnyRowCount(t *testing.T) {
 	}
 }
 
+func TestDefaultSlopesOfARareOutcomeConverge(t *testing.T) {
+	testprogram.SkipIfShort(t)
+	t.Parallel()
+	const seedCount = 6
+	var meanRatio float64
+	for seed := range uint64(seedCount) {
+		patients := generateCohort(seed, 20_000, 1, -5.99, 0.9, 0.6, 0.4, 0.3, 0)
+		fitted, pooled := patients.fitFederated(patients.loadStudy(t), byte(seed))[1:], patients.fitPooled()[1:]
+		meanRatio += floats.Dot(fitted, pooled) / floats.Dot(pooled, pooled) / seedCount
+	}
+	t.Logf("slopes over the pooled ones: %.3f", meanRatio)
+	require.InDelta(t, 1, meanRatio, 0.03)
+}
+
 func TestDefaultMLPFitsARareOutcome(t *testing.T) {
 	testprogram.SkipIfShort(t)
 	t.Parallel()

@@ -30,6 +30,13 @@ const (
 	// minUnclippedSignalLevel is that of a cohort of about 330. Unclipped updates are short, so they do not converge at the rate of a lower level.
 	// With more than maxFullRateInputCount inputs, including the intercept, that minimum falls, because each adds noise.
 	minUnclippedSignalLevel, maxFullRateInputCount = 3, 6
+	// minRareOutcomeSignalLevel is that of a cohort of about 2,500. Above it, a linear classifier's rate grows twice
+	// as fast, because such a cohort resolves rare outcomes, whose slopes converge slowly.
+	minRareOutcomeSignalLevel = 5
+	// maxQuietLogitNoise is the largest PrivatePlan.computeLogitNoise at which the signal level gives unbiased coefficients.
+	// journal/bugs/private-coefficients-too-extreme.md derives it, and the two gains of computeNoisyLevel.
+	maxQuietLogitNoise                      = 0.05
+	convergenceLevelGain, maxLogitLevelGain = 13, 9
 	// One in unitsPerActiveUnit hidden units starts with a bias of 1. Those units
 	// reach the intercept of a rare outcome, which the others would imitate with random functions of the inputs.
 	unitsPerActiveUnit = 4
@@ -98,6 +105,24 @@ func (p PrivatePlan) ComputeMaxInputNorm() float32 {
 	return float32(roundToDigits(math.Sqrt(float64(1+len(p.Spec.Features))), 3))
 }
 
+// computeLogitNoise is proportional to the deviation that the noise of the whole training gives a linear model's log odds.
+func (p PrivatePlan) computeLogitNoise() float64 {
+	return p.computeMeanNoise() * float64(1+len(p.Spec.Features)) / math.Sqrt(p.countAveragedRounds())
+}
+
+// NormalizesResiduals returns Spec.NormalizesResiduals. With less noise, the weights would only move the fit from the pooled one.
+func (p PrivatePlan) NormalizesResiduals() bool {
+	return p.ComputeMaxInputNorm() > 0 && len(p.Spec.Classes) == 2 && p.Spec.Survival == nil && p.computeLogitNoise() > maxQuietLogitNoise
+}
+
+// computeNoisyLevel replaces the signal level under NormalizesResiduals. Below its minimum, the coefficients do not converge.
+// Above its maximum, the noise in them saturates the predictions, which inflates them.
+func (p PrivatePlan) computeNoisyLevel() float64 {
+	inputNorm := float64(p.ComputeMaxInputNorm())
+	minLevel, maxLevel := convergenceLevelGain*math.Sqrt(p.computeLogitNoise()/inputNorm), maxLogitLevelGain/inputNorm
+	return max(minLevel, min(max(p.computeSignalLevel(), minUnclippedSignalLevel), maxLevel))
+}
+
 // ComputeLearningRate returns the devices' rate.
 func (p PrivatePlan) ComputeLearningRate() float32 {
 	return float32(roundToDigits(p.ClipNorm/p.computeGradientBound()/float64(p.Spec.EpochCount), 2))
@@ -128,8 +153,10 @@ func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
 		tau = 2 * noise
 	}
 	level := p.computeSignalLevel()
-	if p.ComputeMaxInputNorm() > 0 {
-		level = max(level, minUnclippedSignalLevel*min(1, maxFullRateInputCount/float64(1+len(p.Spec.Features))))
+	if p.NormalizesResiduals() {
+		level = p.computeNoisyLevel()
+	} else if p.ComputeMaxInputNorm() > 0 {
+		level = max(level, minUnclippedSignalLevel*min(1, maxFullRateInputCount/float64(1+len(p.Spec.Features))), 2*level-minRareOutcomeSignalLevel)
 	}
 	learningRate := gain * level / 3.5 / math.Sqrt(p.countAveragedRounds())
 	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: 0.5, Tau: roundToDigits(tau, 2), DecayVersions: p.VersionCount, DampsReversals: true}

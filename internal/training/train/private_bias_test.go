@@ -36,43 +36,52 @@ func TestPrivateDefaultsGiveThePooledOddsRatioOfASmallCohort(t *testing.T) {
 		pooledSlope, pooledIntercept = pooledSlope+slopeGradient/cohortSize, pooledIntercept+interceptGradient/cohortSize
 	}
 
-	meanSlope := 10 * trainMeanSlopes(t, text.String(), cohortSize, studyCount)[0]
+	meanSlope := 10 * trainMeanSlopes(t, text.String(), cohortSize, studyCount, 0)[0]
 	t.Log("odds ratio", math.Exp(meanSlope), "pooled", math.Exp(pooledSlope))
 	require.InDelta(t, pooledSlope, meanSlope, math.Log(1.25))
 }
 
-// The features are independent and normal, and have equal true coefficients.
-func TestKnownBugPrivateCoefficientsOfManyFeaturesAreBiasedInASmallCohort(t *testing.T) {
-	const cohortSize, studyCount, sampleCount = 60, 2, 8
-	for _, featureCount := range []int{8, 16} {
-		trueSlope, random := 1.36/math.Sqrt(float64(featureCount)), rand.New(rand.NewPCG(1, 0))
-		var slopeRatio float64
-		for range sampleCount {
-			var text strings.Builder
-			for i := range featureCount {
-				fmt.Fprintf(&text, "x%d,", i)
-			}
-			text.WriteString("outcome\n")
-			for range cohortSize {
-				var logit float64
-				for range featureCount {
-					value := random.NormFloat64()
-					logit += trueSlope * value
-					fmt.Fprintf(&text, "%.2f,", value)
-				}
-				fmt.Fprintln(&text, random.Float64() < 1/(1+math.Exp(-logit)))
-			}
-			slopeRatio += stat.Mean(trainMeanSlopes(t, text.String(), cohortSize, studyCount), nil) / trueSlope / sampleCount
-		}
-		t.Log("features", featureCount, "ratio to the true slope", slopeRatio)
-		require.Greater(t, slopeRatio, 0.0, "the model has learned nothing")
-		require.Less(t, slopeRatio, 0.8, "if the bias is gone, update private-coefficients-too-extreme.md")
+func TestPrivateCoefficientsOfManyFeaturesAreUnbiasedInASmallCohort(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ featureCount, cohortSize, sampleCount int }{{8, 60, 32}, {16, 60, 32}, {16, 100, 16}, {32, 500, 3}} {
+		require.InDelta(t, 1, measureSlopeRatio(t, test.featureCount, test.cohortSize, test.sampleCount, 0), 0.2, "%+v", test)
 	}
+}
+
+func TestKnownBugPrivateCoefficientsOfARareOutcomeAreTooSmallInASmallCohort(t *testing.T) {
+	t.Parallel()
+	ratio := measureSlopeRatio(t, 8, 250, 8, -3.5)
+	require.Greater(t, ratio, 0.0, "the model has learned nothing")
+	require.Less(t, ratio, 0.75, "if the bias is gone, update private-coefficients-too-extreme.md")
+}
+
+// measureSlopeRatio returns the mean ratio of the trained slopes to the true ones, which are equal. The features are independent and normal.
+func measureSlopeRatio(t *testing.T, featureCount, cohortSize, sampleCount int, intercept float64) (slopeRatio float64) {
+	trueSlope, random := 1.36/math.Sqrt(float64(featureCount)), rand.New(rand.NewPCG(1, 0))
+	for sample := range sampleCount {
+		var text strings.Builder
+		for i := range featureCount {
+			fmt.Fprintf(&text, "x%d,", i)
+		}
+		text.WriteString("outcome\n")
+		for range cohortSize {
+			logit := intercept
+			for range featureCount {
+				value := random.NormFloat64()
+				logit += trueSlope * value
+				fmt.Fprintf(&text, "%.2f,", value)
+			}
+			fmt.Fprintln(&text, random.Float64() < 1/(1+math.Exp(-logit)))
+		}
+		slopeRatio += stat.Mean(trainMeanSlopes(t, text.String(), cohortSize, 1, byte(sample)), nil) / trueSlope / float64(sampleCount)
+	}
+	t.Log("features", featureCount, "patients", cohortSize, "ratio to the true slope", slopeRatio)
+	return slopeRatio
 }
 
 // trainMeanSlopes returns each feature's log odds ratio per unit, averaged over studyCount
 // studies with the private defaults. text is a CSV file with one row for each of cohortSize devices.
-func trainMeanSlopes(t *testing.T, text string, cohortSize, studyCount int) []float64 {
+func trainMeanSlopes(t *testing.T, text string, cohortSize, studyCount int, firstSeed byte) []float64 {
 	definition := Definition{Architecture: "logistic", SampleData: writeFile(t, text), Label: "outcome"}
 	spec, err := definition.AddPrivateDefaults().BuildSpec("")
 	require.NoError(t, err)
@@ -81,14 +90,14 @@ func trainMeanSlopes(t *testing.T, text string, cohortSize, studyCount int) []fl
 	_, charge, err := privacy.ComputeBudget(privacy.DefaultEpsilon, privacy.DefaultMaxContributions)
 	require.NoError(t, err)
 	plan := PrivatePlan{spec, PrivateClipNorm, charge, uint32(cohortSize), privacy.DefaultMaxContributions}
-	spec.LearningRate, spec.MaxInputNorm = plan.ComputeLearningRate(), plan.ComputeMaxInputNorm()
+	spec.LearningRate, spec.MaxInputNorm, spec.NormalizesResiduals = plan.ComputeLearningRate(), plan.ComputeMaxInputNorm(), plan.NormalizesResiduals()
 	var cohort []map[string]FieldValues
 	for i := range cohortSize {
 		cohort = append(cohort, readFields(spec, table.SliceRows(i, i+1)))
 	}
 	slopes := make([]float64, len(spec.Features))
 	for seed := range byte(studyCount) {
-		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: PrivateClipNorm, FedAdam: plan.NewFedAdam()}, charge, seed)
+		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: PrivateClipNorm, FedAdam: plan.NewFedAdam()}, charge, firstSeed+seed)
 		for range privacy.DefaultMaxContributions {
 			study.publishVersion(cohort)
 		}

@@ -57,6 +57,8 @@ type offlineStudy struct {
 	format tensor.UpdateFormat
 	random *rand.ChaCha8
 	head   *tensor.Model
+	// version is the number of head.
+	version uint64
 }
 
 func newOfflineStudy(t *testing.T, spec *Spec, config *fedfencev1.RoundConfig, charge uint64, seed byte) *offlineStudy {
@@ -66,11 +68,12 @@ func newOfflineStudy(t *testing.T, spec *Spec, config *fedfencev1.RoundConfig, c
 	require.NoError(t, err)
 	head, err := tensor.ParseModel(initial.File)
 	require.NoError(t, err)
-	return &offlineStudy{t, spec, config.GetFedAdam(), tensor.NewUpdateFormat(initial.Config, initial.ParameterCount, charge), rand.NewChaCha8([32]byte{seed}), head}
+	return &offlineStudy{t, spec, config.GetFedAdam(), tensor.NewUpdateFormat(initial.Config, initial.ParameterCount, charge), rand.NewChaCha8([32]byte{seed}), head, 0}
 }
 
 func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
-	sum := s.format.NewSum()
+	sum, adam := s.format.NewSum(), tensor.DecayFedAdam(s.adam, s.version)
+	s.version++
 	if s.format.Charge > 0 {
 		var seed privacy.Seed
 		_, _ = s.random.Read(seed[:])
@@ -78,7 +81,7 @@ func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
 	}
 	parent, err := tensor.BuildModel(s.head.Tensors, s.head.Parameters, nil)
 	require.NoError(s.t, err)
-	download, err := tensor.ParseModel(tensor.DecodeDownload(tensor.NewDownloadFormat(s.format, uint32(len(cohort)), s.adam).EncodeDownload(parent)))
+	download, err := tensor.ParseModel(tensor.DecodeDownload(tensor.NewDownloadFormat(s.format, uint32(len(cohort)), adam).EncodeDownload(parent)))
 	require.NoError(s.t, err)
 	for _, data := range cohort {
 		update, err := s.spec.mustCompile().ComputeUpdate(s.t.Context(), download.Parameters, data, rand.New(s.random))
@@ -87,7 +90,7 @@ func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
 		require.NoError(s.t, err)
 		s.format.AddUpdate(sum, s.format.CompactPayload(payload, exponent), exponent, 1)
 	}
-	file, err := s.head.ApplyAggregate(sum, uint64(len(cohort)), s.format, s.adam)
+	file, err := s.head.ApplyAggregate(sum, uint64(len(cohort)), s.format, adam)
 	require.NoError(s.t, err)
 	s.head, err = tensor.ParseModel(file)
 	require.NoError(s.t, err)

@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/model/cells"
+	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
 const (
 	// minLargeSampleRowCount is the number of rows, empty cells included, from which a value that occurs once is rare.
 	minLargeSampleRowCount = 20
 	// maxDeviationRatio is the largest factor by which dominant values may raise the deviation of a column that the others scale.
+	// It also bounds the ratio of a stated range's assumed deviation to the scale.
 	maxDeviationRatio = 4
 	// minScaleValueCount is the number of values from which none determines the deviation by itself.
 	minScaleValueCount = 3
@@ -58,38 +60,53 @@ func (s *Spec) omitDominantRows(table *Table) (err error) {
 	return err
 }
 
-// refitColumn takes one value for each row, NaN if it is missing. If single rows determine the scale
-// of column, it uses the stated range, and returns an error if there is none.
+// refitColumn takes one value for each row, NaN if it is missing. It returns an error if single rows
+// determine the scale of a column without a stated range.
 func (s *Spec) refitColumn(column *Column, rowValues []float32) error {
 	values := slices.DeleteFunc(slices.Clone(rowValues), isNaN)
 	lowest, highest, retained := float64(slices.Min(values)), float64(slices.Max(values)), column.removeDominantValues(values)
+	isLargeSample := len(rowValues) >= minLargeSampleRowCount
+	hasTooFewValues := isLargeSample && len(retained) < minScaleValueCount
+	if bounds, hasRange := s.Ranges[column.Name]; hasRange {
+		column.fitRangedStandardization(retained, bounds, hasTooFewValues)
+		return nil
+	}
 	_, deviation := column.computeMoments(values)
-	retainedMean, retainedDeviation := column.computeMoments(retained)
+	_, retainedDeviation := column.computeMoments(retained)
 	refitted := *column
 	refitted.fitStandardization(retained)
 
-	isLargeSample := len(rowValues) >= minLargeSampleRowCount
 	// The scale of a constant column fits an indicator, however rare one of its values is.
 	isIndicator := column.CategoryNumber > 0 || isBinaryCode(values)
-	dependsOnSingleRows := !isIndicator && (deviation > maxDeviationRatio*retainedDeviation || isLargeSample && len(retained) < minScaleValueCount)
-	bounds, hasRange := s.Ranges[column.Name]
-	// Without a stated range, the plausible one follows from the statistics, and devices would refuse a value beyond it.
+	dependsOnSingleRows := !isIndicator && (deviation > maxDeviationRatio*retainedDeviation || hasTooFewValues)
+	// The plausible range follows from the statistics, and devices would refuse a value beyond it.
 	plausible := s.implyDeclaration(refitted)
 	omitsImplausibleValue := len(retained) < len(values) && plausible.Min < plausible.Max && (lowest < plausible.Min || highest > plausible.Max)
 	switch {
-	case hasRange && (dependsOnSingleRows || deviation == 0):
-		standardization := bounds.AssumeStandardization()
-		if len(retained) >= minScaleValueCount {
-			standardization.Mean = standardization.Scale * math.Round(retainedMean/standardization.Scale)
-		}
-		column.setStandardization(standardization)
-	case !hasRange && (omitsImplausibleValue || dependsOnSingleRows && isLargeSample):
+	case omitsImplausibleValue || dependsOnSingleRows && isLargeSample:
 		return fmt.Errorf("column %q: single rows of sample_data determine its scale, which every device of the private study would receive: list the column under ranges, or under categories", column.Name)
 	case !dependsOnSingleRows:
 		*column = refitted
 	}
 	// Otherwise the column keeps the coarse statistics of all rows of a small sample, whose deviation varies that much by chance.
 	return nil
+}
+
+// fitRangedStandardization takes the result of removeDominantValues, and so cannot show whether that removed any value.
+// The scale has a minimum from bounds, which keeps the inputs of such values moderate.
+func (c *Column) fitRangedStandardization(retained []float32, bounds query.Range, hasTooFewValues bool) {
+	standardization := bounds.AssumeStandardization()
+	mean, deviation := c.computeMoments(retained)
+	if deviation > 0 && !hasTooFewValues {
+		if standardization.Scale /= maxDeviationRatio; deviation >= standardization.Scale {
+			c.fitStandardization(retained)
+			return
+		}
+	}
+	if !hasTooFewValues {
+		standardization.Mean = standardization.Scale * math.Round(mean/standardization.Scale)
+	}
+	c.setStandardization(standardization)
 }
 
 // isBinaryCode reports whether all values are 0 or 1, or all are 1 or 2.

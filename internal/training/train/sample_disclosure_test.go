@@ -25,13 +25,15 @@ func TestColumnWhoseScaleDependsOnSingleRowsNeedsARange(t *testing.T) {
 	for name, test := range map[string]struct {
 		definition Definition
 		maximum    float64
+		// scaleCount is the width of the range, in scales.
+		scaleCount float64
 	}{
-		"otherwise constant":        {defineSparseSample(t, 200, raisedCells, "0"), 0.12},
-		"otherwise nearly constant": {defineSparseSample(t, 200, raisedCells, "0", "0.001"), 0.12},
-		"13 cells":                  {defineSparseSample(t, 200, extremeCells, ""), 1.2e6},
-		"2 cells":                   {defineSparseSample(t, 200, []string{"20", "35"}, ""), 120},
-		"1 cell":                    {defineSparseSample(t, 200, []string{"35"}, ""), 120},
-		"13 rows":                   {defineSparseSample(t, 13, extremeCells), 1.2e6},
+		"otherwise constant":        {defineSparseSample(t, 200, raisedCells, "0"), 0.12, 6},
+		"otherwise nearly constant": {defineSparseSample(t, 200, raisedCells, "0", "0.001"), 0.12, 24},
+		"13 cells":                  {defineSparseSample(t, 200, extremeCells, ""), 1.2e6, 24},
+		"2 cells":                   {defineSparseSample(t, 200, []string{"20", "35"}, ""), 120, 6},
+		"1 cell":                    {defineSparseSample(t, 200, []string{"35"}, ""), 120, 6},
+		"13 rows":                   {defineSparseSample(t, 13, extremeCells), 1.2e6, 24},
 	} {
 		_, err := test.definition.BuildSpec("")
 		require.ErrorContains(t, err, `column "finding": single rows`, name)
@@ -39,7 +41,21 @@ func TestColumnWhoseScaleDependsOnSingleRowsNeedsARange(t *testing.T) {
 		test.definition.Ranges = map[string][]float64{"finding": {0, test.maximum}}
 		spec, err := test.definition.BuildSpec("")
 		require.NoError(t, err, name)
-		require.InEpsilon(t, test.maximum/6, spec.Features[0].Scale, 1e-6, name)
+		require.InEpsilon(t, test.maximum/test.scaleCount, spec.Features[0].Scale, 1e-6, name)
+	}
+}
+
+func TestScaleWithARangeDoesNotShowAnExtremeRow(t *testing.T) {
+	for maximum, otherCells := range map[float64][]string{1: {"0"}, 0.12: {"0", "0.001"}, 200: {"20", "40"}, 1e6: {"20", "40"}} {
+		var features [][]Column
+		for _, cell := range []string{otherCells[0], formatNumber(float32(maximum))} {
+			definition := defineSparseSample(t, 200, []string{cell}, otherCells...)
+			definition.Ranges = map[string][]float64{"finding": {0, maximum}}
+			spec, err := definition.BuildSpec("")
+			require.NoError(t, err)
+			features = append(features, spec.Features)
+		}
+		require.Equal(t, features[0], features[1], maximum)
 	}
 }
 

@@ -38,6 +38,16 @@ func (n *Network) trainExamples(ctx context.Context, parameters []float32, examp
 	if err := n.checkParameterCount(parameters); err != nil {
 		return client.Update{}, err
 	}
+	if s.NormalizesResiduals && examples.Weights != nil {
+		outputs, err := n.Program.ComputeOutputs(ctx, parameters[:n.Program.ParameterCount], examples.Inputs)
+		if err != nil {
+			return client.Update{}, err
+		}
+		examples.Weights = slices.Clone(examples.Weights)
+		for row := range examples.Weights {
+			examples.Weights[row] /= float32(slices.Max(graph.ComputeProbabilities(outputs[row*n.Program.OutputSize:][:n.Program.OutputSize])))
+		}
+	}
 	delta, rowCount := slices.Clone(parameters), len(examples.Inputs)/n.Program.InputSize
 	sgd := graph.SGD{LearningRate: s.LearningRate, BatchSize: s.BatchSize, EpochCount: s.EpochCount, WeighsRowsEqually: s.WeighsRowsEqually}
 	maxLoss, err := n.Program.TrainParameters(ctx, delta[:n.Program.ParameterCount], examples, sgd, random)

@@ -50,6 +50,9 @@ type Spec struct {
 	EpochCount   int     `json:"epochs"`
 	// MaxInputNorm, if positive, weights each training row by min(1, MaxInputNorm / norm), where norm is that of its inputs and a 1.
 	MaxInputNorm float32 `json:"max_input_norm,omitempty"`
+	// NormalizesResiduals also divides each row's weight by the higher of its two predicted probabilities.
+	// The gradient of the less probable label then has the largest norm. It applies only with MaxInputNorm.
+	NormalizesResiduals bool `json:"normalizes_residuals,omitempty"`
 	// WeighsRowsEqually gives every row the same weight, whatever its patient's row count. Otherwise an update is the mean over a patient's rows.
 	WeighsRowsEqually bool `json:"weighs_rows_equally,omitempty"`
 	// RowScale is set if WeighsRowsEqually applies to a private study, in which no update has a weight.
