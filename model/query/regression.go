@@ -34,6 +34,8 @@ type Regression struct {
 	// ScoreGain and InformationGain divide the norm of a vector under a RecordLimit. ChooseGains sets them.
 	ScoreGain       float64 `json:"score_gain"`
 	InformationGain float64 `json:"information_gain"`
+	// PreviousDecrement is the Newton decrement of the unconverged round without noise that gave Start, or 0. Devices ignore it.
+	PreviousDecrement float64 `json:"previous_decrement,omitzero"`
 
 	// plannedObservations are the synthetic records of ChooseGains, which precede its change of the centers.
 	plannedObservations []observation
@@ -70,13 +72,14 @@ func (r *Regression) countInformationValues() int {
 	return countTriangle(r.CountCoefficients()) - countTriangle(r.countIntercepts()-1) + 1
 }
 
-// CountValues implements Definition. Without a RecordLimit, the vector ends with the outer product of the device's score.
+// CountValues implements Definition. Without a RecordLimit, the vector ends with the outer product of the device's score,
+// and 1 if the device has a complete record.
 func (r *Regression) CountValues() int {
 	count := 1 + r.CountCoefficients() + r.countInformationValues()
 	if r.isBounded() {
 		return count
 	}
-	return count + countTriangle(r.CountCoefficients())
+	return count + countTriangle(r.CountCoefficients()) + 1
 }
 
 func (r *Regression) listVariables() []Variable {
@@ -137,7 +140,8 @@ func (r *Regression) sumRecords(records [][]float64) []float64 {
 	}
 	if !r.isBounded() {
 		score := values[1:][:len(r.Start)]
-		addTriangle(values[len(values)-countTriangle(len(score)):], score, 1)
+		addTriangle(values[len(values)-1-countTriangle(len(score)):], score, 1)
+		values[len(values)-1] = min(values[0], 1)
 	}
 	return scaleValues(values, r.computeScale()*r.computeRecordWeight(int(values[0])))
 }

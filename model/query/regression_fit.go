@@ -24,12 +24,14 @@ type Fit struct {
 	HasConverged bool `json:"converged"`
 	// IsClustered marks standard errors that allow for correlated records within a device.
 	IsClustered bool `json:"clustered"`
+	// IsSeparated is set if some predictors determine the outcome. Their coefficients have no finite estimate.
+	IsSeparated bool `json:"separated,omitzero"`
 	// Coefficients begin with the intercept, except in FamilyHazard.
 	Coefficients []Coefficient `json:"coefficients"`
 }
 
 // Coefficient is per unit of its column, or for a category against the first.
-// It has only a Name if the columns are collinear, or if too few records exist for it.
+// It has only a Name if the columns are collinear or separate the outcomes, or if too few records exist for it.
 type Coefficient struct {
 	Name string `json:"name"`
 	*Interval
@@ -54,14 +56,26 @@ type newtonStep struct {
 	interceptCount               int
 	// slopeNorm is the L2 norm of the slopes after the step.
 	slopeNorm float64
+	// clusterCount is the number of devices with a complete record. It is 0 under a RecordLimit.
+	clusterCount, previousDecrement float64
+	isLinear                        bool
+	// constantIndexes are those of the inputs whose variance does not exceed the noise.
+	constantIndexes []int
 }
+
+const (
+	// maxExactDecrement is that of a step of a tenth of a standard error.
+	maxExactDecrement = 0.01
+	// maxExactStep bounds each standardized coefficient's last step. Under separation, only the decrement vanishes.
+	maxExactStep = 0.1
+)
 
 func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 	size, interceptCount := len(r.Start), r.countIntercepts()
 	s := &newtonStep{
 		score: make([]float64, size), step: make([]float64, size), inverse: mat.NewSymDense(size, nil), unresolved: mat.NewSymDense(size, nil),
 		scoreVariance: sums[0].scaleSum(1 / r.ScoreGain).variance, informationVariance: sums[0].scaleSum(1 / r.InformationGain).variance,
-		designEffect: r.computeDesignEffect(), interceptCount: interceptCount,
+		designEffect: r.computeDesignEffect(), interceptCount: interceptCount, previousDecrement: r.PreviousDecrement, isLinear: r.isLinear(),
 	}
 	readValue := func(gain float64) (value float64) {
 		value, sums = sums[0].value/gain, sums[1:]
@@ -82,6 +96,7 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 	information, dispersionSum := readMatrix(r.InformationGain, interceptCount), readValue(r.InformationGain)
 	if !r.isBounded() {
 		s.scoreProducts = readMatrix(r.ScoreGain*r.ScoreGain, 0)
+		s.clusterCount = readValue(1)
 	}
 	for i := range interceptCount {
 		s.totalInformation += information.At(i, i)
@@ -91,6 +106,9 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 		minEigenvalue = math.Inf(1)
 	}
 	s.invertInformation(information, minEigenvalue)
+	if s.informationVariance > 0 {
+		s.findConstantInputs(information, minEigenvalue)
+	}
 	mat.NewVecDense(size, s.step).MulVec(s.inverse, mat.NewVecDense(size, s.score))
 	s.slopeNorm = floats.Norm(floats.AddTo(make([]float64, size), r.Start, s.step)[interceptCount:], 2)
 	switch noise := math.Sqrt(s.informationVariance); {
@@ -126,15 +144,49 @@ func (s *newtonStep) invertInformation(information *mat.SymDense, minEigenvalue 
 	}
 }
 
-// hasConverged requires, without noise, a step below a tenth of a standard error. With noise, the step's
-// error of the second order must be below half of one, or else noise must explain the whole score.
+// findConstantInputs tests the information of each input about its mean. An almost constant input away from its center
+// is collinear with the intercepts, and its slope per assumed scale can exceed any allowance of computeVariance.
+func (s *newtonStep) findConstantInputs(information *mat.SymDense, minEigenvalue float64) {
+	const minNoiseDeviations = 3
+	minInformation := max(minEigenvalue, minNoiseDeviations*math.Sqrt(s.informationVariance))
+	for index := s.interceptCount; index < len(s.step); index++ {
+		var mean float64
+		for i := range s.interceptCount {
+			mean += information.At(i, index) / s.totalInformation
+		}
+		centered, squaredNorm := information.At(index, index)-mean*mean*s.totalInformation, 1+float64(s.interceptCount)*mean*mean
+		if centered <= minInformation*squaredNorm {
+			s.constantIndexes = append(s.constantIndexes, index)
+		}
+	}
+}
+
+// isSeparated reports whether a long step remains although the decrement is small. Each step
+// then divides the decrement by e, where one toward a finite optimum would square it.
+func (s *newtonStep) isSeparated() bool {
+	const minDecrementRatio = 0.2
+	decrement := floats.Dot(s.score, s.step)
+	return s.hasLongStep() && decrement <= maxExactDecrement && s.previousDecrement > 0 && decrement > minDecrementRatio*s.previousDecrement
+}
+
+func (s *newtonStep) hasLongStep() bool {
+	return !s.isLinear && floats.Norm(s.step, math.Inf(1)) > maxExactStep
+}
+
+// hasConverged requires, without noise, a step below a tenth of a standard error. With noise, or once other contributors keep the
+// decrement from falling, the step's error of the second order must be below half of one. Noise may also explain the whole score.
 func (s *newtonStep) hasConverged() bool {
-	const maxStep, maxRemainder, remainderFactor, noiseLevel = 0.1, 0.5, 0.5, 0.99
+	const maxRemainder, remainderFactor, noiseLevel, minStalledRatio = 0.5, 0.5, 0.99, 0.5
 	size, decrement := float64(len(s.score)), floats.Dot(s.score, s.step)
-	if s.inverse.Trace() == 0 {
+	switch {
+	case s.inverse.Trace() == 0:
 		return false
-	} else if s.scoreVariance == 0 {
-		return decrement <= maxStep*maxStep*s.dispersion
+	case s.scoreVariance > 0:
+	case decrement <= maxExactDecrement*s.dispersion:
+		return !s.hasLongStep() || s.isSeparated()
+	default:
+		return s.previousDecrement > 0 && decrement >= minStalledRatio*s.previousDecrement &&
+			remainderFactor*decrement/math.Sqrt(s.totalInformation) <= maxRemainder*s.dispersion
 	}
 	noiseDecrement := s.scoreVariance * s.inverse.Trace()
 	remainder := remainderFactor * (decrement - noiseDecrement) / math.Sqrt(s.totalInformation)
@@ -154,6 +206,11 @@ func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) fl
 	}
 	influence.MulVec(s.inverse, contrast)
 	variance := s.designEffect * s.dispersion * mat.Dot(contrast, influence)
+	// The standard error of a coefficient that diverges is at least its step over the root of the decrement.
+	diverges := s.isSeparated() && variance > maxExactStep*maxExactStep/maxExactDecrement*mat.Dot(contrast, contrast)
+	if diverges || slices.ContainsFunc(s.constantIndexes, func(index int) bool { return weights[index] != 0 }) {
+		return math.NaN()
+	}
 	if clusterCount > 0 {
 		variance = max(variance, mat.Inner(influence, s.scoreProducts, influence)*clusterCount/(clusterCount-1))
 	}
@@ -183,11 +240,11 @@ func (r *Regression) getFamily() string {
 
 func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
 	solved, clusterCount := r.solveSums(sums), 0.0
-	fit := &Fit{Family: r.getFamily(), IsClustered: !r.isBounded() && report.ContributorCount > 1 && recordCount.value > float64(report.ContributorCount)}
+	fit := &Fit{Family: r.getFamily(), IsClustered: solved.clusterCount > 1 && recordCount.value > solved.clusterCount, IsSeparated: solved.isSeparated()}
 	// One step solves least squares from any start.
 	fit.HasConverged, report.Fit = solved.hasConverged() || r.isLinear() && !r.isBounded() && !fit.IsClustered, fit
 	if fit.IsClustered {
-		clusterCount = float64(report.ContributorCount)
+		clusterCount = solved.clusterCount
 	}
 	var distribution interface {
 		Quantile(probability float64) float64
@@ -232,6 +289,9 @@ func (f *Fit) listNotes() (notes []string) {
 		notes = append(notes, "The fit has NOT converged, so these estimates and intervals are unreliable. The same query, as the next version, continues it.")
 	} else {
 		notes = append(notes, "The fit has converged.")
+	}
+	if f.IsSeparated {
+		notes = append(notes, "Some predictors separate the outcomes, as a category without an event does. Their coefficients have no finite estimate.")
 	}
 	notes = append(notes, "Coefficients are per unit of their column, adjusted for the others, and from the records without a missing value.")
 	if f.IsClustered {

@@ -126,6 +126,9 @@ func (r *Regression) ContinueFit(metadata map[string]string) {
 		return
 	}
 	if solved := previous.solveSums(decodeSums(previous, result)[1:]); solved.scoreVariance == 0 || !solved.hasConverged() {
+		if solved.scoreVariance == 0 && !solved.hasConverged() {
+			r.PreviousDecrement = floats.Dot(solved.score, solved.step)
+		}
 		previous.addStep(solved.step)
 		previous.replacePredictors(r.Predictors)
 		r.Start = previous.Start

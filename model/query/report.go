@@ -60,6 +60,11 @@ func parseResult(encoded string) (Definition, tensor.QueryResult, error) {
 		return nil, result, err
 	}
 	definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+	if err != nil && result.Kind == KindRegression {
+		// The first results of cluster version 4 lack the number of devices with a complete record.
+		result.Sums = append(result.Sums, tensor.FixedWidthFloat(result.ContributorCount))
+		definition, err = ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+	}
 	return definition, result, err
 }
 

@@ -188,6 +188,7 @@ class Regression:
     information_gain: float
     follow_up: FollowUp | None = None
     max_records: int = 0
+    previous_decrement: float = 0
 
     def _count_intercepts(self) -> int:
         return len(self.follow_up.intervals) if self.follow_up else 1
@@ -211,7 +212,7 @@ class Regression:
     def count_values(self) -> int:
         triangle_size = math.comb(len(self.start) + 1, 2)
         information_size = triangle_size - math.comb(self._count_intercepts(), 2)
-        return 2 + len(self.start) + information_size + (0 if self.max_records else triangle_size)
+        return 2 + len(self.start) + information_size + (0 if self.max_records else triangle_size + 1)
 
     def _compute_derivatives(self, predicted: Vector, rows: Vector) -> _Derivatives:
         outcomes, ones = rows[:, len(self.predictors)], np.ones_like(predicted)
@@ -263,8 +264,9 @@ class Regression:
             (inputs.T * variances.sum(axis=1) @ inputs)[np.triu_indices(len(slopes))],
             [weights @ variances.sum(axis=1) if self.outcome.categories else (residuals**2).sum()],
         ]
-        products = np.outer(score, score)[np.triu_indices(0 if self.max_records else len(score))]
-        values = np.concatenate([[len(rows)], score, self.information_gain * np.concatenate(information), products])
+        values = np.concatenate([[len(rows)], score, self.information_gain * np.concatenate(information)])
+        if not self.max_records:
+            values = np.concatenate([values, np.outer(score, score)[np.triu_indices(len(score))], [min(len(rows), 1)]])
         return scale_values(values, len(rows), self.max_records)
 
 
