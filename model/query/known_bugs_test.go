@@ -38,5 +38,6 @@ func TestKnownBugPrivateIntervalOfAColumnNearTheNoiseMissesTheTruth(t *testing.T
 		}
 	}
 	t.Logf("%+v", shown)
-	require.Less(t, shown.hitCount, 0.9*shown.totalCount, "if the intervals now cover the truth, update wide-range-narrows-private-interval.md")
+	require.Greater(t, shown.hitCount, 0.85*shown.totalCount)
+	require.Less(t, shown.hitCount, 0.92*shown.totalCount, "if the intervals now cover the truth, update wide-range-narrows-private-interval.md")
 }

@@ -61,6 +61,8 @@ type newtonStep struct {
 	isLinear                        bool
 	// constantIndexes are those of the inputs whose variance does not exceed the noise.
 	constantIndexes []int
+	// minSquaredDistance is the assumed one from the start to the optimum, along the other inputs that vary little.
+	minSquaredDistance float64
 }
 
 const (
@@ -68,6 +70,8 @@ const (
 	maxExactDecrement = 0.01
 	// maxExactStep bounds each standardized coefficient's last step. Under separation, only the decrement vanishes.
 	maxExactStep = 0.1
+	// minStartDeviation is the slope of a strong predictor, per standard deviation.
+	minStartDeviation = 0.8
 )
 
 func (r *Regression) solveSums(sums []noisySum) *newtonStep {
@@ -147,7 +151,7 @@ func (s *newtonStep) invertInformation(information *mat.SymDense, minEigenvalue 
 // findConstantInputs tests the information of each input about its mean. An almost constant input away from its center
 // is collinear with the intercepts, and its slope per assumed scale can exceed any allowance of computeVariance.
 func (s *newtonStep) findConstantInputs(information *mat.SymDense, minEigenvalue float64) {
-	const minNoiseDeviations = 3
+	const minNoiseDeviations, minTrainedVariance = 3, 0.5
 	minInformation := max(minEigenvalue, minNoiseDeviations*math.Sqrt(s.informationVariance))
 	for index := s.interceptCount; index < len(s.step); index++ {
 		var mean float64
@@ -157,7 +161,10 @@ func (s *newtonStep) findConstantInputs(information *mat.SymDense, minEigenvalue
 		centered, squaredNorm := information.At(index, index)-mean*mean*s.totalInformation, 1+float64(s.interceptCount)*mean*mean
 		if centered <= minInformation*squaredNorm {
 			s.constantIndexes = append(s.constantIndexes, index)
+			continue
 		}
+		// Training misses most of the slope of an input with a low variance, and noise that raises its information shortens the step.
+		s.minSquaredDistance += minStartDeviation * minStartDeviation * squaredNorm * max(s.totalInformation/centered-1/minTrainedVariance, 0)
 	}
 }
 
@@ -217,14 +224,13 @@ func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) fl
 	if s.scoreVariance > 0 {
 		// An unresolved direction keeps much of its start, whose error the sums do not show. Each slope's
 		// may be that of a strong predictor, or the whole effect of the model, which training spreads over collinear columns.
-		const minStartDeviation = 0.8
 		startDeviation := max(minStartDeviation, s.slopeNorm)
 		slopes := unresolvedPart.RawVector().Data[s.interceptCount:]
 		variance += startDeviation * startDeviation * floats.Dot(slopes, slopes)
 	}
 	// The noise of the information multiplies the distance from the start to the optimum, which is the step without its noise.
 	inverseNorm := mat.Norm(s.inverse, 2)
-	squaredDistance := max(floats.Dot(s.step, s.step)-s.scoreVariance*inverseNorm*inverseNorm, 0)
+	squaredDistance := max(floats.Dot(s.step, s.step)-s.scoreVariance*inverseNorm*inverseNorm, s.minSquaredDistance)
 	return variance + (s.scoreVariance+s.informationVariance*squaredDistance)*mat.Dot(influence, influence)
 }
 
