@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -29,13 +30,18 @@ func RunMain() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. The second has its default effect.
 	context.AfterFunc(ctx, stopSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "fedfence:", command.EscapeText(err.Error(), "\n\t"))
-		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-			os.Exit(localcluster.InterruptedExitCode)
-		}
-		os.Exit(1)
+	root := newRootCommand()
+	flushOutput := configureOutput(root, os.Args[1:])
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		flushOutput("")
+		return
 	}
+	flushOutput("fedfence: " + command.EscapeText(err.Error(), "\n\t") + "\n")
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		os.Exit(localcluster.InterruptedExitCode)
+	}
+	os.Exit(1)
 }
 
 func newRootCommand() *cobra.Command {
@@ -48,7 +54,7 @@ ended when the version was published.`,
 		Version:           describeBuild().Version,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
-		PersistentPreRunE: configureLogging,
+		PersistentPreRunE: newLoggingHook(os.Stderr),
 	}
 	root.PersistentFlags().String(command.ClusterFlag, command.GetDefaultClusterDirectory(), "cluster `directory` (environment: "+command.ClusterVariable+")")
 	root.PersistentFlags().String("log-level", "info", "minimum `level` of log records: debug, info, warn or error")
@@ -86,7 +92,11 @@ ended when the version was published.`,
 	return root
 }
 
-func configureLogging(cmd *cobra.Command, _ []string) error {
+func newLoggingHook(output io.Writer) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error { return configureLogging(cmd, output) }
+}
+
+func configureLogging(cmd *cobra.Command, output io.Writer) error {
 	var level slog.Level
 	if name := command.GetFlag(cmd, "log-level"); level.UnmarshalText([]byte(name)) != nil {
 		return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", name)
@@ -94,9 +104,9 @@ func configureLogging(cmd *cobra.Command, _ []string) error {
 	options := &slog.HandlerOptions{Level: level}
 	switch format := command.GetFlag(cmd, "log-format"); format {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewTextHandler(output, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(output, options)))
 	default:
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}

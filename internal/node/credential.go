@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/ioqueue"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -17,13 +18,17 @@ import (
 // CredentialCheckInterval is the least time between two reads of the credential file.
 const CredentialCheckInterval = time.Second
 
+// credentialReadTimeout is the longest time for which a handshake or a heartbeat waits for that read.
+const credentialReadTimeout = 500 * time.Millisecond
+
 // credentialFile is a node's credential, which follows its file.
 type credentialFile struct {
 	path    string
 	current atomic.Pointer[tls.Certificate]
-	// checkedAt is nil while one caller reads the file. That caller owns content.
+	// checkedAt is nil while a task of reads checks the file. That task owns content.
 	checkedAt atomic.Pointer[time.Time]
 	content   []byte
+	reads     ioqueue.Queue
 }
 
 func newCredentialFile(path string, credential tls.Certificate) *credentialFile {
@@ -38,19 +43,24 @@ func newCredentialFile(path string, credential tls.Certificate) *credentialFile 
 func (c *Config) GetCredential() *tls.Certificate {
 	file := c.credential
 	if checkedAt := file.checkedAt.Load(); checkedAt != nil && time.Since(*checkedAt) >= CredentialCheckInterval && file.checkedAt.CompareAndSwap(checkedAt, nil) {
-		// A read error gives empty content, and loadRenewedCredential reports it once.
-		if content, _ := os.ReadFile(file.path); file.content == nil || !bytes.Equal(content, file.content) {
-			file.content = append([]byte{}, content...)
-			for _, statement := range protocol.DecodeStatements(content) {
-				c.receiveStatement(statement)
-			}
-			if err := c.loadRenewedCredential(); err != nil {
-				c.Logger.Error("keeping the previous credential", "path", file.path, "error", err)
-			}
-		}
-		file.checkedAt.Store(new(time.Now()))
+		file.reads.RunTask(credentialReadTimeout, c.checkCredentialFile)
 	}
 	return file.current.Load()
+}
+
+func (c *Config) checkCredentialFile() {
+	file := c.credential
+	// A read error gives empty content, and loadRenewedCredential reports it once.
+	if content, _ := os.ReadFile(file.path); file.content == nil || !bytes.Equal(content, file.content) {
+		file.content = append([]byte{}, content...)
+		for _, statement := range protocol.DecodeStatements(content) {
+			c.receiveStatement(statement)
+		}
+		if err := c.loadRenewedCredential(); err != nil {
+			c.Logger.Error("keeping the previous credential", "path", file.path, "error", err)
+		}
+	}
+	file.checkedAt.Store(new(time.Now()))
 }
 
 func (c *Config) loadRenewedCredential() error {

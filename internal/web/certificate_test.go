@@ -18,6 +18,23 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
+func TestStalledCertificateFileBlocksNoHandshake(t *testing.T) {
+	path := filepath.Join(provision.GetNodePath(nodetest.NewCluster(t, 1, 1).Directory, "ledger-0"), node.CredentialFileName)
+	var config *tls.Config
+	// The fake clock is in the past, so the first handshake outside the bubble reloads the files.
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		config, err = LoadServerTLS(path, path)
+		require.NoError(t, err)
+	})
+	nodetest.StallFile(t, path)
+	for range 2 {
+		certificate, err := config.GetCertificate(nil)
+		require.NoError(t, err)
+		require.Equal(t, "ledger-0", certificate.Leaf.Subject.CommonName)
+	}
+}
+
 func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {
 	// Any server certificate will do, and a node's credential is one.
 	nodes := nodetest.NewCluster(t, 1, 1)

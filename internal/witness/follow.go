@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/watchdog"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -54,7 +55,11 @@ func (r *replica) followLedger(ctx context.Context) error {
 	defer r.stopFollowing()
 	position := r.store.head.Size
 	group.Go(func() { r.receiveRecords(ctx, position, batches) })
+	stopTimer := func() {}
+	defer func() { stopTimer() }()
 	for idleDuration := time.Duration(0); ctx.Err() == nil; {
+		stopTimer()
+		stopTimer = watchdog.StartTimer(disconnectionTimeout, r.reportStall)
 		if err := r.cosignLog(idleDuration); err != nil {
 			return err
 		}
@@ -75,6 +80,13 @@ func (r *replica) followLedger(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportStall takes a cosigning replica out of service until the next call of cosignLog.
+func (r *replica) reportStall() {
+	if r.getStatus().State == protocol.WitnessCosigning {
+		r.setState(protocol.WitnessDisconnected, fmt.Sprintf("a commit or a snapshot has taken more than %v: check its disk", disconnectionTimeout))
+	}
 }
 
 // mergeBatches appends the queued batches to merged.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/ioqueue"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -108,6 +109,7 @@ type Directory struct {
 	supersededList string
 	// cachePaths are the files that keep the list. hasResponseList is set once a server has changed it.
 	cachePaths      []string
+	cacheWrites     ioqueue.Queue
 	hasResponseList bool
 }
 
@@ -184,10 +186,16 @@ func (d *Directory) encodeLearnedList() string {
 	return d.formatSource() + strings.Join(d.current.Load().list.EncodeEntries(), ",")
 }
 
+// cacheWriteTimeout is the longest time for which a Directory waits for a file, during which it holds mutex.
+const cacheWriteTimeout = 2 * time.Second
+
 func (d *Directory) writeCache(path string) {
-	if err := cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, []byte(d.encodeLearnedList()), 0o600)); err != nil {
-		slog.Warn("the server list was not cached", "error", err)
-	}
+	content := []byte(d.encodeLearnedList())
+	d.cacheWrites.RunTask(cacheWriteTimeout, func() {
+		if err := cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, content, 0o600)); err != nil {
+			slog.Warn("the server list was not cached", "error", err)
+		}
+	})
 }
 
 func (d *Directory) adoptList(list protocol.ServerList, tag string, revoked revokedNodes) {

@@ -115,9 +115,11 @@ func (d *Directory) applyStatement(statement []byte, path string) {
 		return
 	}
 	if path != "" {
-		if err := storeStatement(path, next, statement); err != nil {
-			slog.Warn("the root key's statement was not stored, so a restart must fetch it again", "error", err)
-		}
+		d.cacheWrites.RunTask(cacheWriteTimeout, func() {
+			if err := storeStatement(path, next, statement); err != nil {
+				slog.Warn("the root key's statement was not stored, so a restart must fetch it again", "error", err)
+			}
+		})
 	}
 	anchor.earlierServers = previous.anchor.earlierServers
 	if d.anchor = anchor; next.ID == previous.anchor.cluster.ID {

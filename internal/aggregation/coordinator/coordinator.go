@@ -14,7 +14,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -89,6 +88,8 @@ type Coordinator struct {
 	// stagingDeadlines has, by study, the time from which a staging in progress declines the study.
 	stagingDeadlines map[uint32]time.Time
 	cohortLimits     map[uint32]cohortLimit
+	// segments has the studies whose steps are computing or blocked in this process.
+	segments map[uint32]stepSegment
 }
 
 // New returns a coordinator that holds no epoch yet.
@@ -96,7 +97,7 @@ func New(config Config) *Coordinator {
 	config.Links = cmp.Or(config.Links, new(node.LinkHealth))
 	return &Coordinator{
 		config: config, quotas: make(map[uint32]*quota), declineEndTimes: make(map[uint32]time.Time),
-		stagingDeadlines: make(map[uint32]time.Time), cohortLimits: make(map[uint32]cohortLimit),
+		stagingDeadlines: make(map[uint32]time.Time), cohortLimits: make(map[uint32]cohortLimit), segments: make(map[uint32]stepSegment),
 	}
 }
 
@@ -110,8 +111,8 @@ type Driver struct {
 	// failedAt is when a step last failed. The next decision waits for a
 	// quorum-confirmed read after it, which settles an unknown outcome and paces retries.
 	failedAt time.Time
-	// localFailureTime is the start of the first step in a series that ended with a localError.
-	localFailureTime time.Time
+	// failureStartTime is the start of a series of failed steps.
+	failureStartTime time.Time
 	// awaitCount steps have ended by awaiting a share of awaitedRound.
 	awaitedRound uint64
 	awaitCount   int
@@ -152,9 +153,11 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	study := v.GetStudy(d.studyID)
 	round := study.GetLastRound()
 	roundIsOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
+	d.setSegment(study)
+	defer d.setSegment(nil)
 	var err error
 	switch {
-	case !NeedsCoordinator(study, timeMs):
+	case !NeedsCoordinator(study, timeMs) && !d.isAwaitedAsSuccessor(study):
 		d.isIdle = true
 	case study.GetCoordinator() != d.config.Name:
 		if d.isIdle = !d.shouldAcquire(study, roundIsOpen); d.isIdle || !v.GetConfirmedAt().After(d.acquiredAt) {
@@ -180,11 +183,7 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	default:
 		err = d.finishRound(ctx, study)
 	}
-	if errors.As(err, new(localError)) {
-		d.recordLocalFailure(study, startTime)
-	} else {
-		d.localFailureTime = time.Time{}
-	}
+	d.recordStepResult(study, startTime, err)
 	if err != nil && ctx.Err() == nil {
 		d.failedAt = d.config.Environment.ReadClock()
 		d.config.Logger.Warn("coordination step failed", "study_id", d.studyID, "last_round", round.GetNumber(), "error", err)
@@ -210,7 +209,7 @@ func (e rejectionError) Error() string {
 
 // commitCommand returns nil if the ledger accepted the command.
 func (d *Driver) commitCommand(ctx context.Context, command *fedfencev1.Command) error {
-	response, err := d.config.Environment.CommitCommand(ctx, command)
+	response, err := d.getEnvironment().CommitCommand(ctx, command)
 	if err != nil {
 		return fmt.Errorf("commit with unknown outcome: %w", err)
 	}

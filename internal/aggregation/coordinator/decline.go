@@ -53,15 +53,6 @@ func getDeclineTime(study *fedfencev1.Study, delay time.Duration) time.Duration 
 	return max(declinedRoundCount*(time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond+delay), minDeclineTime)
 }
 
-// recordLocalFailure declines the study once steps have failed repeatedly for stepFailureTimeout.
-func (d *Driver) recordLocalFailure(study *fedfencev1.Study, startTime time.Time) {
-	if d.localFailureTime.IsZero() {
-		d.localFailureTime = startTime
-	} else if d.config.Environment.ReadClock().Sub(d.localFailureTime) >= stepFailureTimeout {
-		d.declineStudy(study)
-	}
-}
-
 func (d *Driver) declineStudy(study *fedfencev1.Study) {
 	now := d.config.Environment.ReadClock()
 	d.mu.Lock()
@@ -99,6 +90,7 @@ func (c *Coordinator) fillDeclines(presence *fedfencev1.AggregatorPresence, now 
 			c.declineEndTimes[studyID] = now
 		}
 	}
+	c.declineStalledStudiesLocked(now)
 	presence.DeclinesCoordination, presence.DeclinedStudyIds = c.retired, slices.Sorted(maps.Keys(c.declineEndTimes))
 	if now.Before(c.declineUntil) {
 		presence.DeclinedStudyIds = c.config.View.ListLiveStudyIDs()

@@ -62,7 +62,7 @@ func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap,
 		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
 	}
 	p.collection.phases.endPhase("compute")
-	response, err := p.config.Environment.RequestHold(ctx, request)
+	response, err := p.getEnvironment().RequestHold(ctx, request)
 	p.collection.phases.endPhase("hold")
 	if err != nil {
 		return fmt.Errorf("hold: %w", err)

@@ -41,12 +41,12 @@ func (p *publication) checkMissingShares(startTime time.Time, hasMissingUpdates 
 	c := p.collection
 	if count := c.countUnreachable(); 2*count > c.readyCount && p.getRemainingMs() > 2*publicationReserveMs && !p.hasStalledSince(startTime) {
 		if p.suspendCoordination(); p.hasStudySuccessor(p.studyID) {
-			return fmt.Errorf("resigned: %d of %d ready aggregators did not answer", count, c.readyCount)
+			return awaitError{fmt.Errorf("resigned: %d of %d ready aggregators did not answer", count, c.readyCount)}
 		}
 	}
 	if names := p.listAwaitedHolders(hasMissingUpdates); len(names) > 0 && p.canAwaitShares() {
 		p.awaitCount++
-		return fmt.Errorf("awaiting %v, which may hold updates that no other aggregator has supplied", names)
+		return awaitError{fmt.Errorf("awaiting %v, which may hold updates that no other aggregator has supplied", names)}
 	}
 	return nil
 }

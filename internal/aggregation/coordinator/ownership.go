@@ -98,6 +98,14 @@ func chooseCoordinator(studyID uint32, candidates []string) string {
 	return slices.MaxFunc(candidates, func(a, b string) int { return bytes.Compare(computeScore(a), computeScore(b)) })
 }
 
+// isAwaitedAsSuccessor reports whether the study's coordinator is draining, and is of a release without mirrors. Such a release
+// knows fewer reasons for which a study opens no round, and its drain has no timeout, so it exits only once it has lost the study.
+func (d *Driver) isAwaitedAsSuccessor(study *fedfencev1.Study) bool {
+	presence := d.config.View.GetPresence()
+	current, isKnown := presence.FindAggregator(study.GetCoordinator())
+	return isKnown && current.Name != d.config.Name && current.ProcessID == 0 && current.DeclinesCoordination && IsStudyLeaving(presence, study)
+}
+
 // shouldAcquire reports whether this aggregator should take the study from its coordinator.
 // A study moves at once if its coordinator is silent, cut off or declines. Slowness and distance move it only between rounds.
 // Presence comes from the ledger leader, so two aggregators that cannot reach

@@ -89,3 +89,24 @@ func TestStudyIsAcquiredAtMostOncePerHeartbeat(t *testing.T) {
 		require.False(t, driver.IsIdle(), "the next heartbeat must wake the driver")
 	}
 }
+
+func TestStoppedStudyIsTakenOnlyFromADrainingAggregatorOfAnEarlierRelease(t *testing.T) {
+	for _, test := range []struct {
+		other         *fedfencev1.AggregatorPresence
+		expectedCount int
+	}{
+		{&fedfencev1.AggregatorPresence{Name: "other", DeclinesCoordination: true}, 1},
+		{&fedfencev1.AggregatorPresence{Name: "other"}, 0},
+		{&fedfencev1.AggregatorPresence{Name: "other", DeclinesCoordination: true, ProcessId: 2}, 0},
+	} {
+		e, v := &acquisitionEnvironment{now: time.Unix(1, 0)}, view.New()
+		require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64(1)), Studies: []*fedfencev1.Study{{
+			Id: 1, Coordinator: "other", State: fedfencev1.StudyState_STUDY_STATE_ACTIVE, ReviewState: fedfencev1.ReviewState_REVIEW_STATE_APPROVED, OwnerRevoked: true,
+		}}}))
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{
+			LeaderTenureMs: 5000, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "self", ProcessId: 1}, test.other},
+		}, e.now, e.now)
+		New(Config{Name: "self", View: v, Environment: e}).NewDriver(1).RunStep(t.Context())
+		require.Equal(t, test.expectedCount, e.commandCount, "%v", test.other)
+	}
+}

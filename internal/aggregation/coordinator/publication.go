@@ -75,21 +75,21 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	presence := d.config.View.GetPresence()
 	p := &publication{
 		Driver: d, study: study, round: study.GetLastRound(), stopHoldRenewal: func() {},
-		collection: newCollection(d.config.Environment, study, presence.RestrictToCoordinator(d.config.Name)),
+		collection: newCollection(d.getEnvironment(), study, presence.RestrictToCoordinator(d.config.Name)),
 	}
 	if p.isOverdue() {
 		return p.abortRound(ctx, consent.ReasonDeadlineMissed)
 	}
 	p.startPhaseTimer()
 	if p.awaitsUnlistedAggregators(presence) {
-		return errors.New("awaiting the aggregators that have not yet reached the new ledger leader")
+		return awaitError{errors.New("awaiting the aggregators that have not yet reached the new ledger leader")}
 	}
 	if d.awaitedRound != p.round.GetNumber() {
 		d.awaitedRound, d.awaitCount = p.round.GetNumber(), 0
 	}
 	p.collection.links, p.collection.awaitCount = d.config.Links, d.awaitCount
 	p.collection.deadline = d.config.Environment.ReadClock().Add(time.Duration(p.getRemainingMs()-publicationReserveMs) * time.Millisecond)
-	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
+	file, err := d.getEnvironment().FetchParentModel(ctx, p.round)
 	if err != nil {
 		return localError{fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)}
 	}
@@ -199,7 +199,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 			reason += fmt.Sprintf(", without %d whose statistics are outliers", counts.GetOutliers())
 		}
 		if unreachableCount := p.collection.countUnreachable(); unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
-			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
+			return nil, awaitError{fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)}
 		}
 		return nil, p.abortRound(ctx, reason)
 	}

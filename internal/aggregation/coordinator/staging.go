@@ -35,7 +35,7 @@ func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) (
 	}
 	defer p.watchStaging()()
 	var err error
-	if p.holders, err = p.config.Environment.StageModel(ctx, request); err != nil {
+	if p.holders, err = p.getEnvironment().StageModel(ctx, request); err != nil {
 		return nil, localError{fmt.Errorf("stage model: %w", err)}
 	}
 	return p.holders, nil

@@ -73,6 +73,7 @@ func (l *Log) startBlock() error {
 }
 
 func (l *Log) spillTail() error {
+	defer l.store.Watchdog.StartOperation("a write of retained updates to the data directory")()
 	if l.spill == nil {
 		spill, err := createSpillFile(l.store.spillDirectory)
 		if err != nil {
@@ -81,6 +82,11 @@ func (l *Log) spillTail() error {
 		l.spill = spill
 	}
 	return l.spill.writeBlock(len(l.blocks), l.tail)
+}
+
+func (l *Log) readSpilledBlock(index int) ([]byte, error) {
+	defer l.store.Watchdog.StartOperation("a read of retained updates from the data directory")()
+	return l.spill.readBlock(index)
 }
 
 // getBlock returns nil for a block in the spill file.
@@ -99,7 +105,7 @@ func (l *Log) readAt(buffer []byte, offset int64) error {
 		block := l.getBlock(index)
 		if block == nil {
 			var err error
-			if block, err = l.spill.readBlock(index); err != nil {
+			if block, err = l.readSpilledBlock(index); err != nil {
 				return fmt.Errorf("read block %d of retained updates: %w", index, err)
 			}
 		}
@@ -113,6 +119,7 @@ func (l *Log) readAt(buffer []byte, offset int64) error {
 func (l *Log) ReleaseBlocks() {
 	l.store.releaseBlocks(l.borrowed)
 	if l.spill != nil {
+		defer l.store.Watchdog.StartOperation("the deletion of retained updates from the data directory")()
 		// The file is unlinked and its content is no longer needed.
 		_ = l.spill.file.Close()
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/hugepage"
+	"github.com/vuong-health-commons/fedfence/internal/base/watchdog"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -23,6 +24,9 @@ const extensionSize = 8 * BlockSize
 
 // Store owns the memory budget that all rounds share. It is safe for concurrent use. The zero Store has no budget.
 type Store struct {
+	// Watchdog, which may be nil, tracks each disk operation. It must be set before the first Log is used.
+	Watchdog *watchdog.Watchdog
+
 	spillDirectory string
 	// region is mapped outside the Go heap. On the heap it would raise the
 	// garbage collector's target, and the process would use twice the budget.

@@ -68,6 +68,9 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			if r.err == nil && s.updateDuplicateState(r.response) {
 				// Without a confirmation the view becomes stale, which stops all admission and coordination.
 				delay = view.HeartbeatInterval
+			} else if r.err == nil && s.updateWithdrawal() {
+				s.applyTrust(r.response)
+				delay = view.HeartbeatInterval
 			} else if r.err == nil && r.requestedAt.After(confirmedAt) {
 				confirmedAt = r.requestedAt
 				s.applyTrust(r.response)

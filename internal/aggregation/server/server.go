@@ -24,6 +24,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/watchdog"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -40,6 +41,8 @@ const (
 	// handoverTimeout ends the wait for adoption and for successors, once mirrors retain every update. Supervisors commonly allow 10 s.
 	handoverTimeout   = 8 * time.Second
 	drainPollInterval = 50 * time.Millisecond
+	// shutdownTimeout ends the wait for tasks that are blocked in file I/O, after the drain.
+	shutdownTimeout = 10 * time.Second
 )
 
 // Options are the settings that only aggregators have.
@@ -66,12 +69,14 @@ type server struct {
 	duplicate   duplicateState
 	links       node.LinkHealth
 	streams     mirrorStreams
+	watchdog    *watchdog.Watchdog
+	isWithdrawn bool
 	// quorumReadRequests has capacity 1.
 	quorumReadRequests chan struct{}
 }
 
 func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
-	s := &server{config: config, files: files, view: view.New()}
+	s := &server{config: config, files: files, view: view.New(), watchdog: &watchdog.Watchdog{Timeout: operationTimeout}}
 	s.ledger = newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers, config.Name, config.Site, &s.links)
 	s.quorumReadRequests = make(chan struct{}, 1)
 	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewQuietPeerClient(pki.RoleAggregator)}
@@ -102,6 +107,24 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 func RunNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
 	defer deviceListener.Close()
 	defer peerListener.Close()
+	var err error
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		err = serveNode(ctx, config, options, deviceListener, peerListener, stopping)
+	}()
+	select {
+	case <-stopped:
+	case <-stopping:
+		if !watchdog.WaitForSignal(stopped, shutdownTimeout) {
+			return fmt.Errorf("a task is still blocked %v after the drain: check the disk of %s", shutdownTimeout, config.DataDirectory)
+		}
+	}
+	return err
+}
+
+// serveNode closes stopping when it begins to wait for its tasks.
+func serveNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener, stopping chan<- struct{}) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
@@ -116,6 +139,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 		return err
 	}
 	s := newServer(config, store, files)
+	store.Watchdog = s.watchdog
 	s.loads = newLedgerLoads(deviceListener.Addr().(*net.TCPAddr).IP.IsLoopback())
 	s.streams.usesOwnRecords = options.HasPSKResumption
 	s.restoreState()
@@ -175,6 +199,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	case <-serving.Done():
 	}
 	stopServing()
+	close(stopping)
 	return errors.Join(peerServer.Close(), tasks.Wait())
 }
 
@@ -182,6 +207,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 func (s *server) checkReadiness() error {
 	if s.duplicate.isIdle.Load() {
 		return errDuplicate
+	}
+	if err := s.watchdog.CheckOperations(); err != nil {
+		return err
 	}
 	if _, refusal := s.aggregator.CheckAdmission(); refusal != nil {
 		return refusal

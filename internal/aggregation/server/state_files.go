@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/ioqueue"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -23,6 +23,9 @@ import (
 
 // quotaFile holds one SavedQuota per block of a study's latest round. Protobuf merges them when it parses the file.
 const quotaFile = "%d.quota"
+
+// quotaSaveTimeout is the longest time for which check-ins wait for a quota file.
+const quotaSaveTimeout = 100 * time.Millisecond
 
 // obsoleteExtensions are those of the files in which releases up to 1716145b kept appointments.
 var obsoleteExtensions = []string{".turns", ".bookings", ".tmp"}
@@ -49,13 +52,9 @@ type stateFiles struct {
 	directory      string
 	existedAtStart bool
 
-	// quotaFiles maps a study ID to its *quotaFileState. A slow write delays only the check-ins of its own study.
-	quotaFiles sync.Map
-}
-
-type quotaFileState struct {
-	sync.Mutex
-	round uint64
+	quotaWrites ioqueue.Queue
+	// quotaRounds has the round of each study's file. It belongs to the tasks of quotaWrites.
+	quotaRounds map[uint32]uint64
 }
 
 func openStateFiles(config *node.Config) (*stateFiles, error) {
@@ -64,7 +63,7 @@ func openStateFiles(config *node.Config) (*stateFiles, error) {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create schedule directory: %w", err)
 	}
-	return &stateFiles{directory: directory, existedAtStart: err != nil}, nil
+	return &stateFiles{directory: directory, existedAtStart: err != nil, quotaRounds: make(map[uint32]uint64)}, nil
 }
 
 func (f *stateFiles) getPath(format string, studyID uint32) string {
@@ -139,29 +138,30 @@ func (s *server) discardClosedStudy(studyID uint32) (isDiscarded bool) {
 	return true
 }
 
-// savingEnvironment writes each block of quota to a file before the aggregator uses it.
+// savingEnvironment writes each block of quota to a file before the aggregator uses it, unless the disk is slow.
 type savingEnvironment struct{ *environment }
 
 func (e savingEnvironment) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	response, err := e.environment.RequestQuota(ctx, request)
-	if err == nil {
-		if err := e.files.saveQuota(request.GetStudyId(), &fedfencev1.SavedQuota{Round: request.GetRound(), Limits: response.GetLimits()}); err != nil {
-			e.config.Logger.Warn("quota not saved", "study_id", request.GetStudyId(), "error", err)
-		}
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	studyID, quota := request.GetStudyId(), &fedfencev1.SavedQuota{Round: request.GetRound(), Limits: response.GetLimits()}
+	e.files.quotaWrites.RunTask(quotaSaveTimeout, func() {
+		if err := e.files.saveQuota(studyID, quota); err != nil {
+			e.config.Logger.Warn("quota not saved", "study_id", studyID, "error", err)
+		}
+	})
+	return response, nil
 }
 
-// saveQuota does not fsync, because check-ins wait for it. Publication limits a cohort that a power loss enlarges.
+// saveQuota does not fsync, because check-ins wait for it. Publication limits a cohort that a lost block enlarges.
 func (f *stateFiles) saveQuota(studyID uint32, quota *fedfencev1.SavedQuota) error {
-	stored, _ := f.quotaFiles.LoadOrStore(studyID, new(quotaFileState))
-	state, flags := stored.(*quotaFileState), os.O_WRONLY|os.O_CREATE|os.O_APPEND
-	state.Lock()
-	defer state.Unlock()
-	if quota.GetRound() < state.round {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	if quota.GetRound() < f.quotaRounds[studyID] {
 		return nil
-	} else if quota.GetRound() > state.round {
-		state.round, flags = quota.GetRound(), flags|os.O_TRUNC
+	} else if quota.GetRound() > f.quotaRounds[studyID] {
+		f.quotaRounds[studyID], flags = quota.GetRound(), flags|os.O_TRUNC
 	}
 	data, err := proto.Marshal(quota)
 	if err != nil {

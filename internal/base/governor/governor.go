@@ -5,6 +5,7 @@ package governor
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ var (
 )
 
 var (
-	// governedCoreCount is the GOMAXPROCS at which the running governor started, or 0.
+	// governedCoreCount is the maxCoreCount of the running governor, or 0.
 	governedCoreCount atomic.Int64
 	isReduced         atomic.Bool
 	requests          = make(chan struct{}, 1)
@@ -77,7 +78,7 @@ func RunUntilDone(ctx context.Context, policy Policy) {
 	g := &governor{Policy: policy, maxCoreCount: maxCoreCount, coreCount: maxCoreCount}
 	governedCoreCount.Store(int64(maxCoreCount))
 	defer governedCoreCount.Store(0)
-	defer g.setCoreCount(maxCoreCount)
+	defer func() { g.setCoreCount(g.maxCoreCount) }()
 	startedAt, ticker := time.Now(), time.NewTicker(g.sampleInterval)
 	for {
 		var isRequested bool
@@ -113,9 +114,21 @@ func (g *governor) recordLateness(lateness time.Duration) (isLate bool) {
 	return isLate
 }
 
+// setCoreCount returns GOMAXPROCS to the runtime while it withholds no core, so that it follows the container's CPU limit and the affinity mask.
 func (g *governor) setCoreCount(count int) {
-	runtime.GOMAXPROCS(count)
-	isReduced.Store(count < g.maxCoreCount)
+	switch {
+	case count < g.maxCoreCount:
+		runtime.GOMAXPROCS(count)
+	case IsReduced() && os.Getenv("GOMAXPROCS") == "":
+		runtime.SetDefaultGOMAXPROCS()
+	case IsReduced():
+		runtime.GOMAXPROCS(count)
+	}
+	if isReduced.Store(count < g.maxCoreCount); !IsReduced() {
+		g.maxCoreCount = runtime.GOMAXPROCS(0)
+		g.coreCount = g.maxCoreCount
+		governedCoreCount.Store(int64(g.maxCoreCount))
+	}
 }
 
 func (g *governor) chooseCoreCount(sample usageSample, isRequested bool) {

@@ -53,6 +53,22 @@ func TestLateSampleKeepsTheCoresOfAnIdleProcess(t *testing.T) {
 	require.False(t, (&governor{Policy: Throughput}).recordLateness(time.Second))
 }
 
+// The runtime's default differs from the governor's limit, as after a change of the container's.
+func TestGovernorAdoptsTheRuntimeLimitWhenItWithholdsNoCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer governedCoreCount.Store(0)
+	runtime.SetDefaultGOMAXPROCS()
+	defaultCount := runtime.GOMAXPROCS(0)
+	for variable, expectedCount := range map[string]int{"": defaultCount, "set": defaultCount + 1} {
+		t.Setenv("GOMAXPROCS", variable)
+		g := &governor{maxCoreCount: defaultCount + 1}
+		g.setCoreCount(1)
+		g.setCoreCount(g.maxCoreCount)
+		require.Equal(t, expectedCount, GetMaxCoreCount())
+		require.Equal(t, expectedCount, g.maxCoreCount)
+	}
+}
+
 func TestRequestRestoresTheCoresOfAnIdleProcess(t *testing.T) {
 	maxCoreCount := runtime.GOMAXPROCS(0)
 	if maxCoreCount == 1 {
