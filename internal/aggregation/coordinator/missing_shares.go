@@ -10,9 +10,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 )
 
-// holderSilenceTimeout is for how long a share's holder may answer no call before it counts as failed.
+// HolderSilenceTimeout is for how long a share's holder may answer no call before it counts as failed.
 // With a failover, it stays within the 10 s for which a fault may delay a version.
-const holderSilenceTimeout = 6 * time.Second
+const HolderSilenceTimeout = 6 * time.Second
 
 // canAwaitShares reports whether the publication deadline leaves time for a collection with the longest timeout.
 func (p *publication) canAwaitShares() bool {
@@ -28,7 +28,7 @@ func (p *publication) awaitsUnlistedAggregators(presence view.Presence) bool {
 	if now.Sub(presence.StartTime) >= p.getRoundAge() || p.getRemainingMs() < minRemainingMs {
 		return false
 	}
-	return !presence.Complete || p.getRemainingMs() > publicationReserveMs && now.Sub(p.config.View.GetStallEndTime(now)) < holderSilenceTimeout &&
+	return !presence.Complete || p.getRemainingMs() > publicationReserveMs && now.Sub(p.config.View.GetStallEndTime(now)) < HolderSilenceTimeout &&
 		slices.ContainsFunc(p.config.ConfiguredNames, func(name string) bool {
 			_, isListed := presence.FindAggregator(name)
 			return !isListed
@@ -76,7 +76,7 @@ func (p *publication) listAwaitedHolders(hasMissingUpdates bool) (names []string
 			silence = min(silence, now.Sub(stallEndTime))
 		}
 		isReady := peer.IsReady() && !isCutOff
-		if isLossLikely && silence < holderSilenceTimeout || (isLossLikely || isLossPossible) && isReady {
+		if isLossLikely && silence < HolderSilenceTimeout || (isLossLikely || isLossPossible) && isReady {
 			names = append(names, peer.Name)
 		}
 	}

@@ -65,13 +65,15 @@ func (s *server) runHeartbeats(ctx context.Context) {
 				s.contacts.recordAnswer(r.response, r.requestedAt, time.Now())
 			}
 			delay := retryDelay
-			if r.err == nil && s.updateDuplicateState(r.response) {
+			switch {
+			case r.err != nil:
+			case s.updateDuplicateState(r.response):
 				// Without a confirmation the view becomes stale, which stops all admission and coordination.
 				delay = view.HeartbeatInterval
-			} else if r.err == nil && s.updateWithdrawal() {
+			case s.updateWithdrawal():
 				s.applyTrust(r.response)
 				delay = view.HeartbeatInterval
-			} else if r.err == nil && r.requestedAt.After(confirmedAt) {
+			case r.requestedAt.After(confirmedAt):
 				confirmedAt = r.requestedAt
 				s.applyTrust(r.response)
 				s.view.ConfirmFreshness(r.response, r.requestedAt, time.Now())

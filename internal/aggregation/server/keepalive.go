@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -100,6 +101,16 @@ func (s *server) sendKeepalives(ctx context.Context) {
 	var calls sync.WaitGroup
 	for _, target := range s.environment.probes.selectTargets(targets) {
 		calls.Go(func() { s.probeNode(ctx, target) })
+	}
+	// An aggregator with a blocked disk is not ready, but keeps its updates. A publication that lacks them waits while it answers.
+	for _, peer := range presence.Aggregators {
+		if !peer.IsReady() && peer.Name != s.config.Name && min(peer.GetSilence(), time.Since(s.links.GetActivityTime(peer.Name))) < coordinator.HolderSilenceTimeout {
+			calls.Go(func() {
+				if sendKeepalive(ctx, s.peers.httpClient, peer.PeerAddress) == nil {
+					s.links.RecordActivity(peer.Name, time.Now())
+				}
+			})
+		}
 	}
 	calls.Wait()
 }

@@ -8,11 +8,14 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 )
@@ -62,6 +65,30 @@ func TestKeepalivesOpenTheConnectionsThatAPublicationUses(t *testing.T) {
 	_, _ = s.ledger.getReplica(replicaAddress).rounds.StageModel(t.Context(), new(fedfencev1.StageModelRequest))
 	_, _ = s.peers.getClient(s.view.GetPresence().Aggregators[0]).Collect(t.Context(), new(fedfencev1.CollectRequest))
 	requireCounts(1)
+}
+
+func TestAggregatorThatIsNotReadyIsProbedWhileItAnswers(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 1)
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(cluster.Aggregators[0], nil, new(stateFiles))
+		startTime := time.Now()
+		runProbes := func(keepaliveTime time.Duration) (silence time.Duration) {
+			s.peers.httpClient.Transport = syncingReplica{keepaliveTime: keepaliveTime}
+			for range 10 {
+				time.Sleep(view.HeartbeatInterval)
+				s.view.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{
+					{Name: "peer", PeerAddress: "peer", AgeMs: uint32((time.Since(startTime) + 2*time.Second).Milliseconds())},
+				}}, time.Now(), time.Now())
+				s.sendKeepalives(t.Context())
+			}
+			return time.Since(s.links.GetActivityTime("peer"))
+		}
+		for range 5 {
+			require.Zero(t, runProbes(0))
+		}
+		require.Greater(t, runProbes(time.Hour), coordinator.HolderSilenceTimeout)
+		require.Greater(t, runProbes(0), coordinator.HolderSilenceTimeout)
+	})
 }
 
 func TestProbesOfHealthyNodesDoNotGrowWithTheirNumber(t *testing.T) {
