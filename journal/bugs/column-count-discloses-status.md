@@ -4,6 +4,5 @@
 - **Found by:** a tester (a model), on real processes.
 - **Symptom:** A researcher recruited 240 patients one at a time for a private study with criteria and 30 columns, and half lacked one column. All 12 rises of its estimate followed such a patient, who therefore does not contribute. In a simulation the odds were 153 to 1.
 - **Cause:** A random response named one of five states, and then one of the columns. So the odds for a column grew with their number.
-- **Fix:** Each report counts for its true reason with probability 1/2, and for each other one with 1/7. The odds of a rise are 3.5 to 1 for any number of columns. [That still suggests a status](device-counts-suggest-eligibility.md).
-- **Test:** `TestRiseOfAnEstimateHasBoundedOddsForAnyNumberOfColumns`.
-- **Cost:** Margins are 1.4 times as wide. A reason appears at about 45 of 100 patients, or 310 of 6,000. It was 30 and 200, and less for a column.
+- **Fix:** At first, each report counted for its true reason with probability 1/2, and for each other one with 1/7. That [still disclosed a status](device-counts-suggest-eligibility.md), so the estimates are removed.
+- **Test:** `TestResearcherOfAPrivateStudyGetsNoDeviceCount`.

@@ -1,9 +1,10 @@
-# The counts of device statuses suggest whether the latest patient is eligible
+# The counts of device statuses disclose whether a patient is eligible
 
-- **Status:** open
-- **Found by:** a tester (a model), on real processes.
+- **Status:** fixed
+- **Found by:** Two testers, both models, on real processes.
 - **Symptom:** A researcher recruited 240 patients one at a time for a private study with criteria, and half were not eligible. Of 14 rises of the estimate, 11 followed an ineligible patient.
-- **Cause:** Each report is a randomized response, and the estimate follows every one. A researcher who can isolate a response, such as with devices of their own, guesses that status right in up to 68% of cases, with odds of at most 6 to 1. Each new grant or change of status is a further response. The 55% and 65% of the other figures do not include this.
-- **Fix:** None yet. Lower odds would hide every reason in a small study: at 3 to 1, about 75 of 100 patients would have to share one. Noise on the sum averages away unless the ledger stores a bounded number of releases, which needs a new command.
-- **Test:** `TestKnownBugRiseOfAnEstimateSuggestsThatTheLatestPatientIsIneligible`.
-- **Cost:** No budget accounts for it.
+  Another held a counter just below its listing threshold with 44 devices, and resumed a study whose model the app refuses. The warning then appeared for 9 of 28 eligible patients, and for none of 28 ineligible ones.
+- **Cause:** Each report was a randomized response, which hides its value only up to odds of 6 to 1, and does not hide that it happened. Only an eligible device gets a turn, and so changes its status.
+- **Fix:** The estimates are removed. Where counts are withheld, the researcher gets no count of statuses. [The decision](../decisions/device-status.md#counts-within-p8) has the other options.
+- **Test:** `TestResearcherOfAPrivateStudyGetsNoDeviceCount`.
+- **Cost:** The researcher of a private study must ask a reviewer or an operator why devices do not contribute.

@@ -25,8 +25,10 @@ A device reports once per grant and then after a change, with a delay that doubl
 - Fresh noise per request averages away. Fixed noise per count leaves the step visible.
 - Omitting only "not eligible" fails too: only eligible devices reach the later checks, so an oversized graph would make "app too old" a count of them.
 - A randomized response of one state among five came first. Its odds were 6 to 1 for a state, but [153 to 1 for one of 30 columns](../bugs/column-count-discloses-status.md).
-- **Chosen:** a randomized response per report, in unary encoding. The proposing replica draws it. A report counts for its true reason with probability 1/2, and for each other with 1/7.
-  Every device reports after a grant, so an estimate can change under any true status. It [still suggests one](../bugs/device-counts-suggest-eligibility.md).
+- A randomized response per report, in unary encoding, was built next: a report counted for its true reason with probability 1/2, and for each other with 1/7. It allowed a guess that was right in 68% of cases.
+  Worse, [a change of status proved eligibility](../bugs/device-counts-suggest-eligibility.md), because only an eligible device makes one.
+- Counting only each grant's first report would keep the odds at 6 to 1, but a phone that was locked once would count as unavailable for good. That was not built.
+- **Chosen:** the counts are withheld with those of rounds. A reviewer or an operator reads them.
 
 Studies without withheld counts already show exact counts of rounds, so theirs are only rounded.
 

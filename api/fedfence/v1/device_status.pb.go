@@ -165,7 +165,7 @@ type DeviceReport struct {
 	Status      *DeviceStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// That of the mandate.
 	ExpiryMs int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
-	// Drawn by the proposing replica, for the randomized response of DeviceCount. No caller receives it.
+	// Unused. Stored rows and log entries can have it.
 	Randomness    uint64 `protobuf:"fixed64,5,opt,name=randomness,proto3" json:"randomness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -294,10 +294,8 @@ type DeviceCount struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	State  DeviceState            `protobuf:"varint,1,opt,name=state,proto3,enum=fedfence.v1.DeviceState" json:"state,omitempty"`
 	Column string                 `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
-	// A multiple of 10. Without a margin, it is rounded up.
-	Value uint32 `protobuf:"varint,3,opt,name=value,proto3" json:"value,omitempty"`
-	// With Study.counts_withheld, value is an estimate, and this is its 95% margin.
-	Margin        uint32 `protobuf:"varint,4,opt,name=margin,proto3" json:"margin,omitempty"`
+	// Rounded up to a multiple of 10.
+	Value         uint32 `protobuf:"varint,3,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,13 +351,6 @@ func (x *DeviceCount) GetValue() uint32 {
 	return 0
 }
 
-func (x *DeviceCount) GetMargin() uint32 {
-	if x != nil {
-		return x.Margin
-	}
-	return 0
-}
-
 var File_fedfence_v1_device_status_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_status_proto_rawDesc = "" +
@@ -381,12 +372,11 @@ const file_fedfence_v1_device_status_proto_rawDesc = "" +
 	"\x12StoreDeviceReports\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x123\n" +
-	"\areports\x18\x02 \x03(\v2\x19.fedfence.v1.DeviceReportR\areports\"\x83\x01\n" +
+	"\areports\x18\x02 \x03(\v2\x19.fedfence.v1.DeviceReportR\areports\"q\n" +
 	"\vDeviceCount\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.fedfence.v1.DeviceStateR\x05state\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\tR\x06column\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\rR\x05value\x12\x16\n" +
-	"\x06margin\x18\x04 \x01(\rR\x06margin*\xc2\x01\n" +
+	"\x05value\x18\x03 \x01(\rR\x05valueJ\x04\b\x04\x10\x05*\xc2\x01\n" +
 	"\vDeviceState\x12\x1c\n" +
 	"\x18DEVICE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12DEVICE_STATE_READY\x10\x01\x12\x1d\n" +

@@ -87,7 +87,7 @@ type GetRoundProgressResponse struct {
 	FollowsRestore bool `protobuf:"varint,70,opt,name=follows_restore,json=followsRestore,proto3" json:"follows_restore,omitempty"`
 	// Too many voters have only their disk reserve left for a majority to store the study's model.
 	LacksDiskSpace bool `protobuf:"varint,71,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
-	// Why devices do not contribute, by their own reports.
+	// Why devices do not contribute, by their own reports. Empty with Study.counts_withheld.
 	DeviceCounts  []*DeviceCount `protobuf:"bytes,350,rep,name=device_counts,json=deviceCounts,proto3" json:"device_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,9 +12,6 @@ func (d *diagnostics) checkDevices(counts []*fedfencev1.DeviceCount) {
 	lacksDevices := slices.ContainsFunc(*d, func(diagnostic *fedfencev1.Diagnostic) bool { return diagnostic.GetCode() == "too_few_devices" })
 	for _, count := range counts {
 		amount := fmt.Sprint("up to ", count.GetValue())
-		if count.GetMargin() > 0 {
-			amount = fmt.Sprintf("about %d ± %d", count.GetValue(), count.GetMargin())
-		}
 		switch state := count.GetState(); {
 		case state == fedfencev1.DeviceState_DEVICE_STATE_UNSPECIFIED && lacksDevices:
 			d.addWarning("never_connected", "Patients whose device has not reported since they signed: %s. They must pair it and open its app.", amount)

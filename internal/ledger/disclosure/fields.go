@@ -53,7 +53,7 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	"RoundCounts":   {participation: "selected accepted excluded publish_attempts expired refused outliers lost accepted_alone lost_shares"},
 	"RefusalCount":  {participation: "code count"},
 	"MandateCounts": {readerOnly: "total", participation: "covering signature_required budget_exhausted excluded ended"},
-	"DeviceCount":   {readerOnly: "state column value margin"}, // Package devicecount randomizes them with Study.counts_withheld.
+	"DeviceCount":   {readerOnly: "state column value"},
 	"CountEstimate": {readerOnly: "value margin"},
 	"ClippedShare":  {readerOnly: "value margin useful_share"},
 	"UsefulShare":   {readerOnly: "pauses_study pause_count", participation: "value margin evidence"},
@@ -73,8 +73,8 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 	"ReportDeviceStatusResponse": {public: "is_deferred"},
 	"GetRoundProgressResponse": {
 		readerOnly: `study time_ms unreachable_aggregator_count uploads_withheld mandates ready_aggregator_count
-			diagnostics follows_restore lacks_disk_space device_counts`,
-		participation: "counts cohort_capacity",
+			diagnostics follows_restore lacks_disk_space`,
+		participation: "counts cohort_capacity device_counts",
 	},
 	"CreateStudyResponse":     {public: "study"},
 	"SetStudyStateResponse":   {public: "study"},

@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -197,10 +195,8 @@ func newDeviceReport(mandate *fedfencev1.DeviceMandate, key protocol.PublicKey, 
 	if err != nil {
 		return nil, err
 	}
-	var randomness [8]byte
-	_, _ = rand.Read(randomness[:]) // It never fails.
 	report := &fedfencev1.DeviceReport{
-		StudyId: grant.Study, ExpiryMs: grant.ExpiryMs, Randomness: binary.BigEndian.Uint64(randomness[:]),
+		StudyId: grant.Study, ExpiryMs: grant.ExpiryMs,
 		DeviceIndex: uint32(slices.IndexFunc(grant.DeviceKeys, func(named protocol.PublicKey) bool { return slices.Equal(named, key) })),
 		Status:      &fedfencev1.DeviceStatus{GrantPosition: mandate.GetPosition(), State: status.GetState()},
 	}
@@ -243,7 +239,7 @@ type cachedTally struct {
 // addDeviceCounts needs response.Mandates.
 func (s *progressService) addDeviceCounts(ctx context.Context, response *fedfencev1.GetRoundProgressResponse) error {
 	study, err := disclosure.FilterMessage(s.newFilter(ctx), response.GetStudy())
-	if err != nil || s.ledger.GetState().ClusterVersion < statemachine.ArchiveClusterVersion {
+	if err != nil || study.GetCountsWithheld() || s.ledger.GetState().ClusterVersion < statemachine.ArchiveClusterVersion {
 		return err
 	}
 	start := time.Now()
@@ -257,10 +253,6 @@ func (s *progressService) addDeviceCounts(ctx context.Context, response *fedfenc
 		tally.expiry = start.Add(min(countLifetimeFactor*time.Since(start), limits.TransferTimeout))
 		s.deviceTallies.Store(study.GetId(), tally)
 	}
-	if mandates := response.GetMandates(); study.GetCountsWithheld() {
-		response.DeviceCounts = tally.ListEstimates()
-	} else {
-		response.DeviceCounts = tally.ListRoundedCounts(mandates.GetCovering() + mandates.GetSignatureRequired())
-	}
+	response.DeviceCounts = tally.ListRoundedCounts(response.GetMandates().GetCovering() + response.GetMandates().GetSignatureRequired())
 	return nil
 }

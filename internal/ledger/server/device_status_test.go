@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -92,6 +93,41 @@ func TestDeviceStatusIsDeferredUntilTheUpgradeAndCountedUntilRevocation(t *testi
 	_, err = c.sendWrite(0, p.signRevocation())
 	require.NoError(t, err)
 	c.waitUntil(func() bool { return len(listCounts()) == 0 })
+}
+
+func TestResearcherOfAPrivateStudyGetsNoDeviceCount(t *testing.T) {
+	t.Parallel()
+	const patientCount = 80
+	c := startCluster(t)
+	c.createStudy()
+	var requests []*fedfencev1.ReportDeviceStatusRequest
+	for range patientCount {
+		p := c.addParticipant()
+		signature, err := p.key.Sign(protocol.EncodeMandateRequest(c.Description.ID, p.id, p.key.PublicKey()))
+		require.NoError(t, err)
+		status := &fedfencev1.DeviceStatus{GrantPosition: c.getPosition(), State: fedfencev1.DeviceState_DEVICE_STATE_APP_TOO_OLD}
+		requests = append(requests, &fedfencev1.ReportDeviceStatusRequest{PatientId: p.id[:], DeviceKey: p.key.PublicKey(), Signature: signature, Statuses: []*fedfencev1.DeviceStatus{status}})
+	}
+	var group sync.WaitGroup
+	for _, request := range requests {
+		group.Go(func() {
+			for c.ctx.Err() == nil {
+				// A device sends a deferred status again.
+				response, err := rpc.NewDeviceServiceClient(c.httpClients[""], c.getURL(0)).ReportDeviceStatus(c.ctx, request)
+				if err == nil && !response.GetIsDeferred() {
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+	readProgress := func(role pki.Role) *fedfencev1.GetRoundProgressResponse {
+		return callWithRetries(c, rpc.NewProgressServiceClient(c.httpClients[role], c.getURL(0)).GetRoundProgress, &fedfencev1.GetRoundProgressRequest{StudyId: 1})
+	}
+	require.EqualExportedValues(t, []*fedfencev1.DeviceCount{{State: fedfencev1.DeviceState_DEVICE_STATE_APP_TOO_OLD, Value: patientCount}}, readProgress(pki.RoleReviewer).GetDeviceCounts())
+	progress := readProgress(pki.RoleResearcher)
+	require.Empty(t, progress.GetDeviceCounts())
+	require.NotContains(t, progress.String(), "app_too_old")
 }
 
 func TestReportOfAKeyWithoutAMandateAwaitsNoCommit(t *testing.T) {
