@@ -13,8 +13,18 @@ delays promotions, and restarts any number of replicas from copies of their curr
 The leader refuses any change that lowers the quorum below a majority of the members. The refused replica waits. If the other
 voters are no majority, the leader steps down, and the cold start with all members takes over.
 
-With an even number of members no replacement passes that rule, so the operator removes the member and adds it again. Keeping the
-old Raft ID as an absent voter until the promotion would avoid that, but needs a new membership format, and `init` creates only odd counts.
+### An even number of members
+
+With 2k voters no replacement by a learner passes that rule, and at first the operator had to remove the member and add it again.
+One entry now swaps the old Raft ID for a new voter. Each old and each new quorum has k of the 2k-1 other voters, so any two intersect,
+and the new ID has promised nothing. Every release applies such an entry, because it holds the whole membership.
+
+| Option | Result |
+| --- | --- |
+| A learner, with a quorum of k | Rejected on paper: writes would be acknowledged on half of the members. |
+| The old Raft ID as an absent voter until the promotion | Rejected on paper: it needs a new membership format. |
+| The swap, at any time | 2 of 600 seeds stalled for good. Two copies acknowledged their own swaps, and the leader was lost before either had learned its new ID. |
+| The swap, only while the other voters are a quorum under their current IDs | Seeds 0 to 1,999 of `TestOverlappingRecoveriesOfAnEvenMembership` pass, with four and six members. |
 
 ## What went wrong
 

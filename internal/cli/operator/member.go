@@ -75,7 +75,7 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 	case err != nil:
 		role, detail = "unreachable", err.Error()
 	case !status.GetServing() || status.GetMember().GetRaftId() != member.GetRaftId():
-		detail = cmp.Or(status.GetRecoveryState(), "rejoining as a learner")
+		detail = cmp.Or(status.GetRecoveryState(), "rejoining under a new Raft ID")
 	case len(status.GetDivergedMembers()) > 0:
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
 	case status.GetStalled():

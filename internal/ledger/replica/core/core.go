@@ -244,6 +244,9 @@ func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	if sender == c.name || envelope.From == c.name || envelope.From != sender && c.isNodeRevoked(envelope.From) {
 		return
 	}
+	if c.rejectAddressConflict(envelope) {
+		return
+	}
 	c.getOrAddPeer(sender).directUntil = c.now + c.congestion.ScaleTimeout(linkTimeout)
 	if envelope.To != c.name {
 		if recipient := c.findPeer(envelope.To); recipient != nil && envelope.From == sender {

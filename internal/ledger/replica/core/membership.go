@@ -127,7 +127,7 @@ func (c *Core) observeMembership(membership committedMembership) {
 }
 
 // commitMembership applies a committed membership entry to Raft. The leader
-// changes at most one voter per entry, so no joint configuration is needed.
+// changes at most one voter per entry, or swaps one as in canSwapVoter, so no joint configuration is needed.
 func (c *Core) commitMembership(entry *peerv1.LogEntry) {
 	decoded, err := DecodeEntry(entry)
 	requireNoError(err)

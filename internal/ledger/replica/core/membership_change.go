@@ -133,7 +133,7 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	}
 	next := &v1.Member{Name: member.Name, Address: joining.Address, RaftId: member.RaftId, Incarnation: joining.Incarnation, Voter: member.Voter}
 	if join.Replace || joining.RaftId != member.RaftId {
-		next.RaftId, next.Voter = c.newRaftID(), false
+		next.RaftId, next.Voter = c.newRaftID(), c.canSwapVoter(member)
 	}
 	members := c.membership.listMembersWith(next)
 	if next.Name == c.name && c.isCopyOfSingleVoter() {
@@ -144,6 +144,15 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 		return planRefusal("waiting for another member to vote again: replacing %s now would let fewer than a majority of %d members commit", member.Name, c.membership.countVotingMembers())
 	}
 	return membershipPlan{members: members}
+}
+
+// canSwapVoter reports whether the new Raft ID of replaced votes at once, because a learner would lower the quorum of 2k voters to k.
+// One entry can swap the IDs: each old and each new quorum has k of the 2k-1 other voters, so any two intersect.
+// The others must be a quorum by themselves, because only a leader can tell replaced its new ID.
+func (c *Core) canSwapVoter(replaced *v1.Member) bool {
+	hasLearner := c.membership.findMember(func(member *v1.Member) bool { return !member.Voter && !protocol.IsGateway(member.Name) }) != nil
+	return replaced.Voter && !hasLearner && c.membership.countVotingMembers()%2 == 0 &&
+		c.countRemainingVoters(replaced, c.membership.entry.GetIndex()) >= c.membership.getQuorum()
 }
 
 // lowersQuorumBelowMajority reports whether a change to members makes the commit quorum

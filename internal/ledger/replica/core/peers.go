@@ -27,6 +27,8 @@ type peer struct {
 	seedAddress string
 	receivedAt  time.Duration
 	directUntil time.Duration
+	// Until addressExpiryTick, only the process at the member's address has this name. conflictingBootID is that of the last other one.
+	addressExpiryTick, conflictingBootID uint64
 
 	// The latest known incarnation, and the highest index that it reported as applied.
 	incarnation, appliedIndex uint64

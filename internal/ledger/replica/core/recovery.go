@@ -170,7 +170,7 @@ func (c *Core) advanceProbing() {
 			return
 		}
 		if start = c.evaluateColdStart(); start.blockingReason != "" {
-			r.description = start.blockingReason
+			r.description = start.blockingReason + c.describeAddressConflict()
 			return
 		}
 	}
@@ -219,7 +219,7 @@ func (c *Core) receiveAdmission(response *peerv1.Response) bool {
 		c.startProbing("the Raft ID was replaced")
 	case admission.RaftId != c.identity.RaftId:
 		// The new ID has promised nothing. The log stays: it is a valid, if old, Raft log.
-		c.config.Logger.Info("rejoining as a learner", "previous_raft_id", c.identity.RaftId, "raft_id", admission.RaftId)
+		c.config.Logger.Info("rejoining under a new Raft ID", "previous_raft_id", c.identity.RaftId, "raft_id", admission.RaftId)
 		c.updateIdentity(func(identity *peerv1.Identity) {
 			identity.RaftId, identity.Admission, identity.RollbackSuspected, identity.LogLost = admission.RaftId, admission, false, false
 		})

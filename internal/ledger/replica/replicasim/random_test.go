@@ -40,7 +40,10 @@ func (s *simulation) startRandomLoad() (stop func()) {
 
 // runRandomFaults returns a summary of every acknowledgement and of the final state.
 func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
-	s := newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7])
+	return newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7]).runLoadWithFaults(runFaults)
+}
+
+func (s *simulation) runLoadWithFaults(runFaults faultRunner) string {
 	stopLoad := s.startRandomLoad()
 	runFaults(s.Cluster, 20*time.Second)
 	s.waitUntilHealthy()
@@ -62,6 +65,16 @@ func TestRandomFaults(t *testing.T) {
 func TestOverlappingRecoveries(t *testing.T) {
 	testprogram.SkipIfShort(t)
 	runSeeds(t, (*replicasim.Cluster).RunWithOverlappingRecoveries)
+}
+
+func TestOverlappingRecoveriesOfAnEvenMembership(t *testing.T) {
+	testprogram.SkipIfShort(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			newSimulation(t, seed, []int{4, 4, 6}[seed%3]).runLoadWithFaults((*replicasim.Cluster).RunWithOverlappingRecoveries)
+		})
+	}
 }
 
 func runSeeds(t *testing.T, runFaults faultRunner) {
