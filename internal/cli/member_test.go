@@ -83,16 +83,30 @@ func startWithWrongClock(t *testing.T) *remoteCLI {
 	return cli
 }
 
-func TestKnownBugMemberRemoveLeavesClocksThatDisagree(t *testing.T) {
+func TestRemovalOfAHealthyVoterRequiresRemainingClocksThatAgree(t *testing.T) {
 	cli := startWithWrongClock(t)
-	_, _, err := cli.executeCommand("", "member", "remove", "ledger-1", "--yes")
-	require.NoError(t, err, "if the removal is now refused, update safe-to-stop-ignores-wrong-clock.md")
+	cli.requireFailure("the clock of ledger-2 does not confirm that of ledger-0", "member", "remove", "ledger-1", "--yes")
+	cli.requireSuccess("member", "remove", "ledger-2", "--yes")
 }
 
-func TestKnownBugNodeRevokeLeavesClocksThatDisagree(t *testing.T) {
+func TestStolenVoterCanBeRevokedBesideAWrongClock(t *testing.T) {
 	cli := startWithWrongClock(t)
-	_, _, err := cli.executeCommand("", "node", "revoke", "ledger-1", "--yes")
-	require.NoError(t, err, "if the revocation is now refused, update safe-to-stop-ignores-wrong-clock.md")
+	cli.requireFailure("pass --accept-outage", "node", "revoke", "ledger-1", "--yes")
+	cli.requireSuccess("node", "revoke", "ledger-1", "--yes", "--accept-outage")
+}
+
+func TestRemovalOutlastsAStallOfARemainingVoter(t *testing.T) {
+	t.Parallel()
+	started := clustertest.StartCluster(t, localcluster.Options{Proxies: true, AggregatorCount: 1})
+	cli := &remoteCLI{t, started.Directory, t.TempDir()}
+	heal, err := started.BlockTraffic([]string{"ledger-2"}, []string{"ledger-0", "ledger-1"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		stdout, _, _ := cli.executeCommand("", "status")
+		return strings.Contains(stdout, "replica has no leader")
+	}, time.Minute, 100*time.Millisecond)
+	defer time.AfterFunc(2*time.Second, heal).Stop()
+	cli.requireSuccess("member", "remove", "ledger-1", "--yes")
 }
 
 func TestSafeToStopRequiresRemainingClocksThatAgree(t *testing.T) {

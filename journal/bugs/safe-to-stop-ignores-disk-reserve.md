@@ -7,4 +7,4 @@
 - **Fix:** A voter at its reserve [is not healthy](status-reports-isolated-replica-as-recovered.md), so it does not count toward the remaining majority, and `status` exits with 1.
 - **Test:** `TestHealthyReplicaCommitsKeepsTimeAndStoresModels` and `TestReplicaAtItsReserveIsNotReadyWhileAMajorityHasSpace`.
 - **Cost:** With every replica at its reserve, no stop is called safe.
-- **Open:** The removal of a member does not check the others' disk space, for [the same reason as with clocks](safe-to-stop-ignores-wrong-clock.md): `TestKnownBugRemovalLeavesNoMajorityWithDiskSpace`.
+- **Elsewhere:** [Removals](removal-leaves-unhealthy-majority.md) share the check.

@@ -7,4 +7,4 @@
 - **Fix:** `ReplicaStatus.clock_mismatch_members` applies the clock's own rule of agreement to each connected member, so it also names a round trip above 500 ms. The command needs a remaining voter with which a majority is connected and agrees. `status` names the mismatch. A minority of wrong clocks leaves every replica healthy, because each still keeps ledger time.
 - **Test:** `TestSafeToStopRequiresRemainingClocksThatAgree`.
 - **Cost:** None.
-- **Remains:** Replicas of earlier releases report no mismatch, so the command cannot compare two of them. `member remove` and `node revoke` check only history: a stolen or lost node must be removable beside any other fault. Refusing only the removal of a healthy voter would need an override of its own, and was not built. `TestKnownBugMemberRemoveLeavesClocksThatDisagree` and `TestKnownBugNodeRevokeLeavesClocksThatDisagree` show it.
+- **Remains:** Replicas of earlier releases report no mismatch, so the command cannot compare two of them. [Removals](removal-leaves-unhealthy-majority.md) share the check.

@@ -29,7 +29,8 @@ func newNodeRevokeCommand() *cobra.Command {
 		Long: `Make all nodes and clients refuse every certificate of NAME, remove it from the cluster,
 and give the other nodes of its role a new secret. The cluster keeps serving, and no
 mandate ends. It needs the cluster directory's ca.pem, and updates its cluster.json.
-It cannot be undone: 'fedfence init add' creates a replacement, under a new name.`,
+It cannot be undone: 'fedfence init add' creates a replacement, under a new name.
+If the other replicas are no healthy majority, revoke a stolen voter with --accept-outage.`,
 		Example: "  fedfence node revoke aggregator-1",
 		Args:    command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -45,7 +46,7 @@ It cannot be undone: 'fedfence init add' creates a replacement, under a new name
 		},
 	}
 	command.AddYesFlag(cmd)
-	addAcceptLossFlag(cmd)
+	addRemovalFlags(cmd)
 	return cmd
 }
 

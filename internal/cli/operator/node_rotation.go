@@ -14,7 +14,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -22,11 +21,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// adoptionTimeout spans many heartbeats. A node that takes longer is down or cut off.
-	adoptionTimeout      = 5 * time.Second
-	adoptionPollInterval = 100 * time.Millisecond
-)
+// adoptionTimeout spans many heartbeats. A node that takes longer is down or cut off.
+const adoptionTimeout = 5 * time.Second
 
 // rotation replaces the secret of target's role, and revokes target if it has a name. Repeating it after an interruption is safe.
 type rotation struct {
@@ -73,7 +69,7 @@ func (r *rotation) commitRotation(ctx context.Context) (err error) {
 		return err
 	}
 	// A voter goes first, because the leader refuses a removal that would leave no majority.
-	if err := r.removeMember(ctx, status); err != nil {
+	if err := r.removeMember(ctx); err != nil {
 		return err
 	}
 	r.record = RotationRecord{RevokedNode: r.target.Name, Role: r.target.Role, Generation: prepared.Command.GetGeneration()}
@@ -84,7 +80,7 @@ func (r *rotation) commitRotation(ctx context.Context) (err error) {
 		return err
 	}
 	// A gateway may have joined again meanwhile.
-	if err := errors.Join(r.saveResult(ctx, prepared), r.removeMember(ctx, nil)); err != nil {
+	if err := errors.Join(r.saveResult(ctx, prepared), r.removeMember(ctx)); err != nil {
 		return fmt.Errorf("%w\nThe rotation is committed. Run the command again to finish", err)
 	}
 	return nil
@@ -100,10 +96,12 @@ func (r *rotation) checkClusterVersion(ctx context.Context) error {
 	return err
 }
 
-// removeMember succeeds if the target is no member afterwards. The ledger refuses to remove a non-member, also in a retry.
-// status is nil once a voter has been removed.
-func (r *rotation) removeMember(ctx context.Context, status *fedfencev1.GetClusterStatusResponse) error {
-	removalErr := removeMember(ctx, r.cmd, r.exchange, status, r.target.Name)
+// removeMember succeeds if the target is no member afterwards. An earlier release refuses to remove a non-member, also in a retry.
+func (r *rotation) removeMember(ctx context.Context) error {
+	if r.target.Role != pki.RoleLedger || r.target.Name == "" {
+		return nil
+	}
+	removalErr := removeMember(ctx, r.cmd, r.exchange, r.target.Name)
 	names, err := r.exchange.ListMemberNames(ctx)
 	if slices.Contains(names, r.target.Name) {
 		return removalErr
@@ -147,10 +145,10 @@ func (r *rotation) listRemainingNodes(status *fedfencev1.GetClusterStatusRespons
 }
 
 func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
-	for deadline := time.Now().Add(adoptionTimeout); ; {
+	err := pollUntilDone(ctx, adoptionTimeout, func() (bool, error) {
 		status, err := r.exchange.GetClusterStatus(ctx)
 		if err != nil {
-			return r.record, err
+			return false, err
 		}
 		names := r.listRemainingNodes(status)
 		r.record.AdoptedNodes, r.record.PendingNodes = []command.UserText{}, []command.UserText{}
@@ -161,13 +159,9 @@ func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
 				r.record.PendingNodes = append(r.record.PendingNodes, command.UserText(names[i]))
 			}
 		}
-		if len(r.record.PendingNodes) == 0 || time.Now().After(deadline) {
-			return r.record, nil
-		}
-		if err := timeutil.Sleep(ctx, adoptionPollInterval); err != nil {
-			return r.record, err
-		}
-	}
+		return len(r.record.PendingNodes) == 0, nil
+	})
+	return r.record, err
 }
 
 // secretState is what a replica's status and an aggregator's presence have in common.
