@@ -6,6 +6,6 @@
 - **Cause:** Only a training session stored the list beside the identity or device file.
 - **Fix:** Opening a patient with a file makes the client keep its list in `FILE.servers`, in both libraries. That list precedes the one of a session.
 - **Rejected:** One list for each exchange in the user's configuration directory. Clients with different cluster files, such as one with proxies, would overwrite each other's.
-- **Remains:** The staff's commands store no list, and depend on their `cluster.json`.
+- **Later:** The staff's commands keep one list for each cluster directory in the user's configuration directory. `TestClientsFollowServersThatMoveInTurn` shows it.
 - **Test:** `TestPatientStoresTheServerListWithoutASession`, which fails without the fix, and `test_patient_stores_the_list_without_a_session`.
 - **Cost:** One file write for each open patient when the list changes.

@@ -70,6 +70,9 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	runBackup := func() {
 		clustertest.RequireJSON[struct{}](t, installedDirectory, "backup", backupDirectory, "--credential", filepath.Join(e.Directory, "credentials", "auditor.pem"))
 	}
+	listStudies := func() {
+		clustertest.RequireOutput(t, installedDirectory, "study", "list", "--credential", filepath.Join(e.Directory, "credentials", "researcher.pem"))
+	}
 	website, err := portal.New(original, portalListPath)
 	require.NoError(t, err)
 	defer website.Close()
@@ -84,6 +87,7 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	e.WaitUntil("the portal reaches the unmoved replica", isPortalHealthy)
 	e.WaitUntil("the portal and the backup have stored the list", func() bool {
 		runBackup()
+		listStudies()
 		_, backupErr := os.Stat(filepath.Join(backupDirectory, "servers"))
 		_, portalErr := os.Stat(portalListPath)
 		return isPortalHealthy() && backupErr == nil && portalErr == nil
@@ -105,6 +109,7 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	defer website.Close()
 	e.WaitUntil("a restarted portal reaches a moved replica", isPortalHealthy)
 	runBackup()
+	listStudies()
 }
 
 func TestDeviceLearnsServersFromItsCheckIn(t *testing.T) {

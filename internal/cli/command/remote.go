@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -84,6 +85,7 @@ func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentia
 	defer cancel(nil)
 	options := client.Options{Connections: client.Pooled, Observer: observeAttempt, WriteWaitTimeout: timeout, ServerListPath: serverListPath}
 	if credentialPath != "" {
+		options.ServerListPath = cmp.Or(serverListPath, getStaffServerListPath(cmd, description))
 		credential, err := LoadCredentialFile(cmd, credentialPath)
 		if errors.Is(err, fs.ErrNotExist) && cmd.Flags().Lookup(CredentialFlag) != nil && !cmd.Flags().Changed(CredentialFlag) {
 			return fmt.Errorf("%w: name your own credential with --%s", err, CredentialFlag)
