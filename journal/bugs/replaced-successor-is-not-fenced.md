@@ -7,4 +7,5 @@
 - **Fix:** The fence of every replaced or discarded cluster is written to each archive among the sources. The restore fails while one with a known description answers, or its archive changes. Their nodes get the statement.
 - **Test:** `TestSecondRestoreOfALogFencesTheFirstSuccessor`.
 - **Cost:** Up to 10 s for each earlier successor whose addresses drop packets.
-- **Remains:** A stopped successor whose archive is at no source's location learns of its end only from a node that has the statement.
+- **Later:** A successor whose archive was at no source's location was not fenced. Its object in `successors/` now holds that location, with a bucket's keys, encrypted to the root. `TestSecondRestoreOfALogFencesASuccessorWithAnotherArchive` shows it.
+- **Remains:** A stopped successor learns of its end only from a node that has the statement if it was restored without an archive among the sources, has changed its archive, or has never written to it.

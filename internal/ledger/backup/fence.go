@@ -16,7 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// successorDirectory has one empty object for each cluster that was restored from an archive. Without it,
+// successorDirectory has one object for each cluster that was restored from an archive. Without it,
 // a second restore would find the log complete again, and revive the mandates that were revoked in the first successor.
 const successorDirectory = "successors"
 
@@ -41,6 +41,7 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	if err := findings.checkDecision(decision); err != nil {
 		return err
 	}
+	s.openSuccessorArchives(ctx, slices.Concat(findings.evidence.successors, options.DiscardedIDs))
 	// The findings may be old, and no node may have been reachable. A fence cannot be undone.
 	changedLocation, err := s.findChangedArchive(ctx, s.openTime)
 	if err != nil {
@@ -118,14 +119,18 @@ func (s *Sources) findChangedArchive(ctx context.Context, startTime time.Time) (
 }
 
 // recordSuccessor fails if another restore has recorded one since the findings. Of simultaneous restores, at most one passes the second check.
-func (s *Sources) recordSuccessor(ctx context.Context, result *RestoreResult) error {
+func (s *Sources) recordSuccessor(ctx context.Context, workDirectory string, result *RestoreResult) error {
 	if err := s.checkSuccessors(ctx, result.Cluster); err != nil {
+		return err
+	}
+	location, err := encodeSuccessorArchive(workDirectory)
+	if err != nil {
 		return err
 	}
 	for _, log := range s.listArchives() {
 		writer, err := log.archive.OpenWriter(ctx, s.key.DeriveWriterKey(s.ClusterID))
 		if err == nil {
-			err = writer.WriteObject(ctx, successorDirectory+"/"+result.Cluster.ID.String(), nil)
+			err = writer.WriteObject(ctx, successorDirectory+"/"+result.Cluster.ID.String(), location)
 		}
 		if err != nil {
 			return err

@@ -205,7 +205,7 @@ func (f Findings) newRecord(decision Decision, options RestoreOptions) *fedfence
 // publishSuccessor can be repeated. The cluster file moves last, so a directory that has one is complete.
 func (s *Sources) publishSuccessor(ctx context.Context, workDirectory string, result *RestoreResult) error {
 	if result.Decision != Rehearse {
-		if err := s.recordSuccessor(ctx, result); err != nil {
+		if err := s.recordSuccessor(ctx, workDirectory, result); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,10 @@ func openRetryingBackend(path string) (objectstore.Backend, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newRetryingBackend(location)
+}
+
+func newRetryingBackend(location objectstore.Location) (objectstore.Backend, error) {
 	backend, err := location.NewBackend()
 	if err != nil || location.Directory != "" {
 		return backend, err

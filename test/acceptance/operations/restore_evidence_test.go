@@ -148,10 +148,19 @@ func TestRestoreFromCopiesFindsTheSuccessorAtThePreviousAddresses(t *testing.T) 
 }
 
 func TestSecondRestoreOfALogFencesTheFirstSuccessor(t *testing.T) {
-	lost, directory := startArchivedExchange(t, 1), t.TempDir()
+	lost := startArchivedExchange(t, 1)
+	checkFenceOfFirstSuccessor(t, lost, lost.archiveLocation)
+}
+
+func TestSecondRestoreOfALogFencesASuccessorWithAnotherArchive(t *testing.T) {
+	checkFenceOfFirstSuccessor(t, startArchivedExchange(t, 1), t.TempDir())
+}
+
+func checkFenceOfFirstSuccessor(t *testing.T, lost archivedExchange, successorArchive string) {
+	directory := t.TempDir()
 	lost.destroyLedgers()
 	lost.killNodes(pki.RoleAggregator)
-	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", lost.archiveLocation, "--confirm-incomplete")...)...)
+	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", successorArchive, "--confirm-incomplete")...)...)
 	first := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout})}
 	first.waitForAttachment()
 	arguments := lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--cluster-id", lost.Description.ID.String(), "--confirm-incomplete")...)
