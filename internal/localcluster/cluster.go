@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -125,7 +126,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := os.MkdirAll(filepath.Dir(c.GetLogPath("")), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(c.GetLogPath("")), 0o700); err != nil {
 		return err
 	}
 	for _, node := range c.nodes {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -103,7 +104,7 @@ func (s *supervisor) startProcess() error {
 	if isClosed(s.cluster.stopped) {
 		return fmt.Errorf("start %s: the cluster is stopped", s.name)
 	}
-	logFile, err := os.OpenFile(s.cluster.GetLogPath(s.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := durable.OpenFile(s.cluster.GetLogPath(s.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

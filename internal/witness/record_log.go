@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 )
 
 const (
@@ -37,8 +38,8 @@ func (e logEnd) getCheckpoint() audit.Checkpoint { return audit.Checkpoint{Size:
 type recordLog struct{ records, hashes *os.File }
 
 func openRecordLog(replicaDirectory string) (*recordLog, error) {
-	records, recordsErr := os.OpenFile(getDataPath(replicaDirectory, recordsFileName), os.O_RDWR|os.O_CREATE, fileMode)
-	hashes, hashesErr := os.OpenFile(getDataPath(replicaDirectory, hashesFileName), os.O_RDWR|os.O_CREATE, fileMode)
+	records, recordsErr := durable.OpenFile(getDataPath(replicaDirectory, recordsFileName), os.O_RDWR|os.O_CREATE, fileMode)
+	hashes, hashesErr := durable.OpenFile(getDataPath(replicaDirectory, hashesFileName), os.O_RDWR|os.O_CREATE, fileMode)
 	return &recordLog{records, hashes}, errors.Join(recordsErr, hashesErr)
 }
 

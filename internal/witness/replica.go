@@ -28,6 +28,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -135,6 +136,7 @@ func RunReplica(ctx context.Context, config Config) error {
 }
 
 func lockReplica(directory string) (unlock func(), err error) {
+	durable.PrepareFile(filepath.Join(directory, "LOCK"), fileMode)
 	lock := flock.New(filepath.Join(directory, "LOCK"), flock.SetPermissions(fileMode))
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, fmt.Errorf("another process runs the replica in %s", directory))

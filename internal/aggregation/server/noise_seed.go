@@ -5,6 +5,7 @@ import (
 	"os"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
@@ -14,7 +15,7 @@ func (e *environment) DrawNoiseSeed(study *fedfencev1.Study) (privacy.Seed, erro
 	if !study.GetBenchmarkCluster() {
 		return record.Seed, nil
 	}
-	file, err := os.OpenFile(e.config.NoiseSeedPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := durable.OpenFile(e.config.NoiseSeedPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return record.Seed, err
 	}

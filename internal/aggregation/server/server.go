@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/base/watchdog"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -125,7 +125,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 
 // serveNode closes stopping when it begins to wait for its tasks.
 func serveNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener, stopping chan<- struct{}) error {
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+	if err := durable.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	devicePort := deviceapi.NewConfig(config, options.MemoryBudgetBytes, options.HasPSKResumption)

@@ -15,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/ioqueue"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
@@ -59,7 +60,7 @@ type stateFiles struct {
 
 func openStateFiles(config *node.Config) (*stateFiles, error) {
 	directory := filepath.Join(config.DataDirectory, fmt.Sprintf("schedule-1-%x", config.Cluster.ID[:]))
-	err := os.Mkdir(directory, 0o700)
+	err := durable.Mkdir(directory, 0o700)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create schedule directory: %w", err)
 	}
@@ -167,7 +168,7 @@ func (f *stateFiles) saveQuota(studyID uint32, quota *fedfencev1.SavedQuota) err
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.getPath(quotaFile, studyID), flags, 0o600)
+	file, err := durable.OpenFile(f.getPath(quotaFile, studyID), flags, 0o600)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -60,7 +61,7 @@ func (f *stateFiles) saveTallies(saved *fedfencev1.MirrorBatch) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(f.directory, tallyFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := durable.OpenFile(filepath.Join(f.directory, tallyFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

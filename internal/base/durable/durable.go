@@ -32,6 +32,7 @@ func WriteStream(path string, mode os.FileMode, write func(io.Writer) error) err
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
+	inheritOwner(file, path, true)
 	err = errors.Join(fillFile(file, mode, write), file.Close())
 	if err == nil {
 		err = RenameFile(file.Name(), path)
@@ -89,7 +90,8 @@ func MkdirAll(path string, mode os.FileMode) error {
 	if err := MkdirAll(parent, mode); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, mode); err != nil {
+	// Another process may have created it meanwhile.
+	if err := Mkdir(path, mode); err != nil && (!errors.Is(err, fs.ErrExist) || os.MkdirAll(path, mode) != nil) {
 		return err
 	}
 	return SyncDirectory(parent)

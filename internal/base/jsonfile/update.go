@@ -34,6 +34,7 @@ func ResolvePath(path string) string {
 
 // LockPath waits for an exclusive lock on PATH.lock, which the end of the process also releases.
 func LockPath(ctx context.Context, path string) (unlock func(), err error) {
+	durable.PrepareFile(path+".lock", privateMode)
 	lock := flock.New(path+".lock", flock.SetPermissions(privateMode))
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("lock %s: another process holds the lock: %w", path, context.Cause(ctx))

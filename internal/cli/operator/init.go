@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -164,7 +164,7 @@ func parseNode(role pki.Role, addresses string) provision.Node {
 }
 
 func bootstrapLedger(config *node.Config) error {
-	return replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers())
+	return replica.BootstrapDirectory(durablevfs.GetSystemFS(config.DataDirectory), config.DataDirectory, config.Name, config.ListLedgerMembers())
 }
 
 func describeProvisionedNode(directory, name string, planned provision.Node) provisionedNode {

@@ -166,7 +166,7 @@ func (l *Log) openFile() error {
 	if err != nil {
 		return err
 	}
-	if l.file, err = os.OpenFile(l.getPath(number), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+	if l.file, err = durable.OpenFile(l.getPath(number), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
 		return err
 	}
 	if err := errors.Join(l.endLastLine(), durable.SyncDirectory(l.directory)); err != nil {

@@ -14,12 +14,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -81,7 +81,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if len(names) > 0 && !slices.Contains(names, lockName) && !slices.Contains(names, manifestName) {
 		return nil, fmt.Errorf("%s is neither empty nor a backup: name another directory", directory)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(directory, lockName))
+	lock, err := durablevfs.GetSystemFS(directory).Lock(filepath.Join(directory, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
 	}

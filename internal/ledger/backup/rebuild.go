@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -17,7 +18,7 @@ func (m *Manifest) getInitialCluster() *protocol.Cluster {
 }
 
 func openState(directory string, cluster *protocol.Cluster) (*statemachine.Ledger, error) {
-	return statemachine.Open(statemachine.Options{Directory: directory, Cluster: cluster.ID, PreviousClusters: cluster.PreviousIDs})
+	return statemachine.Open(statemachine.Options{FS: durablevfs.GetSystemFS(directory), Directory: directory, Cluster: cluster.ID, PreviousClusters: cluster.PreviousIDs})
 }
 
 // rebuildState gives the empty state all that the backup has but its models, which it returns. It may write temporary files in scratchDirectory.

@@ -19,6 +19,7 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
@@ -39,7 +40,7 @@ func mergeReplica(ctx context.Context, directory string, config *node.Config, st
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, storage.LogDirectoryName)); err != nil {
 		return nil, fmt.Errorf("%s has no Raft log, expected the data of a ledger replica: %w", config.Name, err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, lockName))
+	lock, err := durablevfs.GetSystemFS(config.DataDirectory).Lock(filepath.Join(config.DataDirectory, lockName))
 	if err == nil {
 		defer lock.Close()
 	} else if !errors.Is(err, syscall.EROFS) {

@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
@@ -44,7 +45,7 @@ func (r *replicaBuilder) restoreReplica(ctx context.Context, config *node.Config
 	if err != nil {
 		return err
 	}
-	return replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), r.appliedIndex)
+	return replica.BootstrapFromState(durablevfs.GetSystemFS(config.DataDirectory), config.DataDirectory, config.Name, config.Cluster.ID, config.ListLedgerMembers(), r.appliedIndex)
 }
 
 func (r *replicaBuilder) rebuildReplica(ctx context.Context, config *node.Config) (err error) {
@@ -121,7 +122,7 @@ func (r *replicaBuilder) restoreModels(ctx context.Context, config *node.Config,
 		return readModel(r.directory, model)
 	}
 	store, err := modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: state, Archive: state, Logger: config.Logger,
+		FS: durablevfs.GetSystemFS(config.DataDirectory), Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: state, Archive: state, Logger: config.Logger,
 		IsSegmentLost: func(segment.Reference) bool { return r.CountLostSegments() > 0 },
 		ListPeers:     func() []modelstore.Peer { return []modelstore.Peer{fetchModel} }, CheckDiskSpace: func(int64) error { return nil },
 	})
@@ -139,7 +140,7 @@ func (r *replicaBuilder) copyReplica(ctx context.Context, config *node.Config) e
 	})
 	for _, name := range []string{storage.StateDirectoryName, node.ModelDirectoryName} {
 		source, destination := filepath.Join(r.firstDataDirectory, name), filepath.Join(config.DataDirectory, name)
-		if _, err := vfs.Clone(vfs.Default, vfs.Default, source, destination, vfs.CloneSync, skipFile); err != nil {
+		if _, err := vfs.Clone(vfs.Default, durablevfs.GetSystemFS(destination), source, destination, vfs.CloneSync, skipFile); err != nil {
 			return fmt.Errorf("copy %s: %w", source, err)
 		}
 	}

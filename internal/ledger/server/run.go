@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/base/governor"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
@@ -47,7 +48,7 @@ const (
 // over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
 // an error if the node cannot start or its storage fails.
 func RunNode(ctx context.Context, config *node.Config) error {
-	return runNodeOnFileSystem(ctx, config, vfs.Default)
+	return runNodeOnFileSystem(ctx, config, durablevfs.GetSystemFS(config.DataDirectory))
 }
 
 func runNodeOnFileSystem(ctx context.Context, config *node.Config, fileSystem vfs.FS) (err error) {

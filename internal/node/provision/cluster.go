@@ -105,7 +105,7 @@ func lockEmptyDirectory(directory string) error {
 	if err := durable.MkdirAll(directory, secretDirectoryMode); err != nil {
 		return fmt.Errorf("create cluster directory: %w", err)
 	}
-	return os.Mkdir(GetNodePath(directory, ""), secretDirectoryMode)
+	return durable.Mkdir(GetNodePath(directory, ""), secretDirectoryMode)
 }
 
 func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, cluster *protocol.Cluster) error {

@@ -200,7 +200,7 @@ func AddNode(directory string, planned Node) (string, error) {
 	}
 	name := appendServer(directory, cluster, planned)
 	// Mkdir is exclusive, so concurrent calls cannot write to one node directory.
-	if err := os.Mkdir(GetNodePath(directory, name), secretDirectoryMode); err != nil {
+	if err := durable.Mkdir(GetNodePath(directory, name), secretDirectoryMode); err != nil {
 		return "", err
 	}
 	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))

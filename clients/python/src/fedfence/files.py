@@ -4,10 +4,11 @@ import fcntl
 import glob
 import json
 import os
+import stat
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedfence.encoding import JsonObject
@@ -48,6 +49,7 @@ def write_file(path: Path, data: bytes) -> None:
 def _replace_file(path: Path, data: bytes, descriptor: int, temporary_name: FilePath) -> None:
     try:
         with os.fdopen(descriptor, "wb") as file:
+            _inherit_owner(descriptor, path, replaces_file=True)
             file.write(data)
             file.flush()
             os.fsync(descriptor)
@@ -55,6 +57,37 @@ def _replace_file(path: Path, data: bytes, descriptor: int, temporary_name: File
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def _inherit_owner(descriptor: int, path: Path, *, replaces_file: bool = False) -> None:
+    """Give a file that root creates the owner of the file that it replaces, or else that of its directory.
+
+    Otherwise that user would be locked out. In a shared directory, anyone could plant a file to obtain its replacement.
+    """
+    if os.geteuid() != 0:
+        return
+    # Some file systems have no owners, and root may lack the capability.
+    with suppress(OSError):
+        source = path.parent.stat()
+        if source.st_mode & stat.S_IWOTH:
+            return
+        if replaces_file and os.path.lexists(path):
+            source = path.lstat()
+        if source.st_uid != 0:
+            os.fchown(descriptor, source.st_uid, source.st_gid)
+
+
+def _open_with_inherited_owner(path: Path, flags: int) -> None:
+    descriptor = os.open(path, flags, 0o600)
+    _inherit_owner(descriptor, path)
+    os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create `path` with mode 0700 unless it exists. Its parent must exist."""
+    with suppress(FileExistsError):
+        path.mkdir(0o700)
+        _open_with_inherited_owner(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
 
 
 def sync_directory(path: Path) -> None:
@@ -69,7 +102,10 @@ def sync_directory(path: Path) -> None:
 def lock_file(path: Path, timeout_seconds: float) -> Iterator[None]:
     """Hold the lock on PATH.lock, which the fedfence command takes too."""
     deadline = time.monotonic() + timeout_seconds
-    with os.fdopen(os.open(f"{path}.lock", os.O_CREAT | os.O_RDWR, 0o600)) as lock:
+    lock_path = Path(f"{path}.lock")
+    with suppress(FileExistsError):
+        _open_with_inherited_owner(lock_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    with os.fdopen(os.open(lock_path, os.O_CREAT | os.O_RDWR, 0o600)) as lock:
         while True:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -11,7 +11,7 @@ from fedfence.client import Client
 from fedfence.consent import ALL_STUDIES, Grant, SignedPayload
 from fedfence.encoding import ID_SIZE, JsonObject, decode_base64, decode_id, encode_base64
 from fedfence.errors import InvalidDataError, report_malformed
-from fedfence.files import FORMAT_VERSION, read_json_file, sync_directory, write_file
+from fedfence.files import FORMAT_VERSION, create_directory, read_json_file, sync_directory, write_file
 
 # It keeps an earlier release from taking a device removal for a revocation of all studies.
 _REMOVAL_FORMAT_VERSION = 2
@@ -218,7 +218,7 @@ class RevocationDirectory:
     def _write_file(self, directory: Path, nonce: bytes, content: JsonObject) -> None:
         paths = dict.fromkeys([self._path, directory])
         for path in paths:
-            path.mkdir(0o700, exist_ok=True)
+            create_directory(path)
         write_file(directory / self._get_path(nonce).name, json.dumps(content).encode())
         for path in paths:
             sync_directory(path.parent)

@@ -24,7 +24,7 @@ from cryptography.hazmat.primitives.asymmetric import ed25519
 
 from fedfence.encoding import JsonObject, decode_base64, decode_id
 from fedfence.errors import InvalidDataError
-from fedfence.files import FilePath, lock_file, write_file
+from fedfence.files import FilePath, create_directory, lock_file, write_file
 from fedfence.revoked_nodes import verify_authority_signature
 from fedfence.server_list import Server
 
@@ -251,7 +251,8 @@ class ClusterTrust:
     def _store_statement(self, description: ClusterDescription, statement: bytes) -> None:
         """Keep a later statement that another process has stored, and those of earlier clusters."""
         try:
-            self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.path.parent.parent.mkdir(parents=True, exist_ok=True)
+            create_directory(self.path.parent)
             with lock_file(self.path, 1.0):
                 if self._apply_stored_statement(description) is description:
                     earlier = [key for key, stored in self._read_statements().items() if stored.id != description.id]

@@ -46,7 +46,7 @@ type Issuer func(patients []protocol.PatientID) ([]Invitation, error)
 // CompleteOutput appends to the private file at path each row of the list that it lacks, and calls advance as rows
 // are done. A code has no effect until a patient gets it, so a later call can issue those that an interruption has lost.
 func (l *List) CompleteOutput(path string, issue Issuer, advance func(rowCount int)) (summary Summary, err error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := durable.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return summary, err
 	}

@@ -84,7 +84,7 @@ func (d directoryBackend) createSubdirectory(name string) error {
 	if err := d.createSubdirectory(filepath.Dir(name)); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := durable.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return durable.SyncDirectory(filepath.Dir(path))

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -201,6 +202,7 @@ func (c *Collector) saveCheckpoint() {
 		return
 	}
 	data, _ := json.Marshal(c.cosigned) // It has only numbers and strings.
+	durable.PrepareFile(c.path+".next", 0o600)
 	if c.saveTime = time.Now(); os.WriteFile(c.path+".next", data, 0o600) == nil && os.Rename(c.path+".next", c.path) == nil {
 		c.saved = c.cosigned
 	}

@@ -11,11 +11,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
@@ -86,7 +85,7 @@ func Open(draining context.Context, config Config) (m *Maintainer, err error) {
 		return m.ledger.GetState().AcceptedLosses[statemachine.HistoryItem{Hash: hash}]
 	}
 	if m.models, err = modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.Node.DataDirectory, node.ModelDirectoryName), Ledger: m.ledger, Archive: m.ledger,
+		FS: durablevfs.GetSystemFS(config.Node.DataDirectory), Directory: filepath.Join(config.Node.DataDirectory, node.ModelDirectoryName), Ledger: m.ledger, Archive: m.ledger,
 		ListPeers: m.listModelPeers, CheckDiskSpace: m.replica.CheckDiskSpace, Objects: m.objects, Logger: m.logger,
 		KeepsNoCopies: protocol.IsGateway(m.name), IsSegmentLost: m.trackSegmentLoss,
 		IsLossAccepted: func(studyID uint32, version uint64) bool {
