@@ -79,6 +79,9 @@ type series struct {
 	firstDay day
 	days     []summary
 	total    disjointTotal
+	// night has the latest stages of sleep, from nightStartMs on, which no day has yet.
+	night        summary
+	nightStartMs int64
 	// atRecording has, for each of recordings, the latest entry of its day that began before its end. A classification must also overlap it.
 	recordings  map[day][]interval
 	atRecording map[interval]entry
@@ -89,13 +92,44 @@ func (s *series) addEntry(e entry) {
 	if s.source.Aggregate == protocol.AggregateSum || s.source.Aggregate == protocol.AggregateDailySum {
 		added.disjointSum = s.total.addEntry(e)
 	}
-	daily := &s.days[e.getDay()-s.firstDay]
-	daily.addSummary(added)
-	daily.dayCount = 1
+	if s.source.Code == sleepCode && e.startMs < e.endMs {
+		s.addSleepStage(added)
+	} else {
+		s.addToDay(added)
+	}
 	for _, recording := range s.recordings[e.getDay()] {
 		if e.startMs < recording.endMs && (s.source.Code != ECGClassificationCode || e.endMs >= recording.startMs) {
 			s.atRecording[recording] = e
 		}
+	}
+}
+
+func (s *series) addToDay(added summary) {
+	daily := &s.days[added.latest.getDay()-s.firstDay]
+	daily.addSummary(added)
+	daily.dayCount = 1
+}
+
+const (
+	// maxWakingMs separates two stages of one night. maxNightMs keeps the totals of consecutive days apart.
+	maxWakingMs = 2 * 60 * 60 * 1000
+	maxNightMs  = 20 * 60 * 60 * 1000
+)
+
+// addSleepStage dates a night by its last stage. The stages' own dates differ if their UTC offset is not the patient's.
+func (s *series) addSleepStage(stage summary) {
+	if e := stage.latest; s.night.count == 0 || e.startMs > s.night.latest.endMs+maxWakingMs || e.endMs > s.nightStartMs+maxNightMs {
+		s.endNight()
+		s.nightStartMs = e.startMs
+	}
+	s.night.addSummary(stage)
+}
+
+// endNight must follow the last addEntry.
+func (s *series) endNight() {
+	if s.night.count > 0 {
+		s.addToDay(s.night)
+		s.night = summary{}
 	}
 }
 

@@ -19,3 +19,14 @@ func TestStagesOfOneNightCountOnTheDayOnWhichItEnds(t *testing.T) {
 	s.add(sleepCode, "29T00:00+07:00", "30T00:00+07:00", 8, "h")
 	require.Equal(t, [][]string{{"8", "24", ""}}, s.readRows())
 }
+
+func TestNightWithTimesInUTCIsOneDay(t *testing.T) {
+	s := beginTestStore(t, t.TempDir(), newTerms(1, newSource(sleepCode, "daily_sum", 10)))
+	for _, date := range []string{"23", "26"} {
+		s.add(sleepCode, date+"T15:30Z", date+"T18:30Z", 3, "h")
+		s.add(sleepCode, date+"T18:30Z", date+"T23:30Z", 5, "h")
+	}
+	s.add(sleepCode, "29T00:00Z", "30T00:00Z", 8, "h")
+	s.add(sleepCode, "30T00:00Z", "31T00:00Z", 8, "h")
+	require.Equal(t, [][]string{{"8"}}, s.readRows())
+}

@@ -259,6 +259,14 @@ func (s *storedState) hasHistory(code string, firstDay day) bool {
 	return found && suppliedDay <= firstDay
 }
 
+// getSyncDay returns the first day whose samples of code may be incomplete.
+func (s *storedState) getSyncDay(code string) day {
+	if syncDay, found := s.CodeSyncDays[code]; found {
+		return min(s.SyncDay, syncDay)
+	}
+	return s.SyncDay
+}
+
 // CommitSamples makes the batch durable, and declares that the store has everything that ListRequests asked for in it.
 // A study reads nothing before that, so a partial history never decides eligibility.
 func (s *Store) CommitSamples() error { return s.CommitSnapshot(s.config.GetTime(), "") }

@@ -43,6 +43,7 @@ func (s *Store) ReadTable(terms *protocol.Terms) (table *Table, err error) {
 		return nil, errors.New("the terms define no column from samples")
 	}
 	err = s.runTransaction(func(t *transaction) error {
+		syncDay := t.SyncDay
 		for _, source := range terms.Samples.Sources {
 			firstDay := getFirstDay(terms.Samples, source, s.today)
 			if !t.hasHistory(source.Code, firstDay) {
@@ -50,12 +51,11 @@ func (s *Store) ReadTable(terms *protocol.Terms) (table *Table, err error) {
 			} else if defect, found := t.Defects[source.Code]; found && defect.Day >= firstDay {
 				return &MissingDataError{source.Column, source.Code, "has an unusable sample: " + defect.Reason}
 			}
-			// Only this read sees the earlier SyncDay, because it writes no state.
-			if syncDay, found := t.CodeSyncDays[source.Code]; found && (source.NeedsCompleteWindow() || source.Aggregate == protocol.AggregateDailySum) {
-				t.SyncDay = min(t.SyncDay, syncDay)
+			if source.NeedsCompleteWindow() {
+				syncDay = min(syncDay, t.getSyncDay(source.Code))
 			}
 		}
-		lagDays := min(max(0, s.today-t.SyncDay), day(terms.Samples.GetMaxLagDays()))
+		lagDays := min(max(0, s.today-syncDay), day(terms.Samples.GetMaxLagDays()))
 		table, err = tableBuilder{s.files, t, terms, s.today, s.today - 1 - lagDays}.buildTable()
 		return err
 	})
@@ -107,8 +107,8 @@ func (b tableBuilder) buildTable() (*Table, error) {
 func (b tableBuilder) newEmptyColumnError(source protocol.SampleSource) error {
 	if source.WindowDays == 0 {
 		return &MissingDataError{source.Column, source.Code, "has no value"}
-	} else if b.SyncDay < b.today {
-		return &MissingDataError{source.Column, source.Code, "has no value in its window, and the samples end on " + b.SyncDay.getMidnight().Format(time.DateOnly) + ": supply newer ones"}
+	} else if b.getSyncDay(source.Code) < b.today {
+		return &MissingDataError{source.Column, source.Code, "has no value in its window, and the samples end on " + b.getSyncDay(source.Code).getMidnight().Format(time.DateOnly) + ": supply newer ones"}
 	}
 	return &MissingDataError{source.Column, source.Code, "has no usable sample in its window, which ends before today"}
 }
@@ -118,7 +118,7 @@ func (b tableBuilder) newEmptyColumnError(source protocol.SampleSource) error {
 func (b tableBuilder) checkEmptyColumns(table *Table) error {
 	for _, source := range b.terms.Samples.Sources {
 		index, _ := slices.BinarySearch(table.Columns, source.Column)
-		isOutdated := source.NeedsCompleteWindow() && b.lastDay-day(source.OffsetDays) >= b.SyncDay
+		isOutdated := source.NeedsCompleteWindow() && b.lastDay-day(source.OffsetDays) >= b.getSyncDay(source.Code)
 		if (isOutdated || slices.ContainsFunc(b.terms.Criteria, func(c protocol.Criterion) bool { return c.Column == source.Column })) &&
 			!slices.ContainsFunc(table.Rows, func(record []string) bool { return record[index] != "" }) {
 			return b.newEmptyColumnError(source)
@@ -171,9 +171,10 @@ func (b tableBuilder) fillColumns(table *Table, rows []row, source protocol.Samp
 	if err := b.scanEntries(source, values.addEntry); err != nil {
 		return nil, err
 	}
+	values.endNight()
 	index, _ := slices.BinarySearch(table.Columns, source.Column)
 	for i, r := range rows {
-		table.Rows[i][index], hasSample[i] = values.computeCell(r, b.SyncDay)
+		table.Rows[i][index], hasSample[i] = values.computeCell(r, b.getSyncDay(source.Code))
 	}
 	return hasSample, nil
 }

@@ -7,3 +7,4 @@
 - **Fix:** Every subject must be a Patient resource of the import, by ID, URL or identifier. Without any Patient, all must be equal. An Apple export's clinical records name the patient once per provider, so only each file is checked there.
 - **Test:** `TestObservationsOfASecondPatientAreRefused`.
 - **Cost:** One person's files from two providers need both Patient resources. Two people who each have a Patient, in separate files, differ only by their dates of birth: nothing else in FHIR separates them from one person at two providers.
+- **Regression:** A second tester had five valid exports of one patient refused: a laboratory's reference beside a known identifier, a contained Patient, a merged record, a shared identifier, and a device as subject. The test now has each.

@@ -7,3 +7,4 @@
 - **Fix:** Each FHIR code ends with the newest file that has it, at the offset of its latest sample. A commit completes further days only after `ListRequests`.
 - **Test:** `TestTotalEndsWithItsOwnFileAtItsOwnOffset`, `TestCommitWithoutRequestsCompletesNoFurtherDay`.
 - **Cost:** A directory of increments whose last week lacks a code cannot be told from an outdated file. A sum or count of that code then asks for newer samples.
+- **Regression:** The first fix applied the earliest end to every column, so one old file shortened another code's `daily_sum`. A second tester found that: `TestOutdatedFileDoesNotShortenTheWindowOfAnotherCode`.

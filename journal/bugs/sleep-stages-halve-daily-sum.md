@@ -7,3 +7,4 @@
 - **Fix:** A stage that begins from 18:00 on belongs to the next date. The store adds six hours to its UTC offset.
 - **Test:** `TestStagesOfOneNightCountOnTheDayOnWhichItEnds`.
 - **Cost:** Stages that are already stored can keep their date until they leave the window.
+- **Regression:** A second tester found that 18:00 split a night in Vietnam whose times were in UTC. Adjacent stages now take the date of the last: `TestNightWithTimesInUTCIsOneDay`. Such a night can still be split at a window's edge.

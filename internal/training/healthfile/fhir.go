@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	patientType, observationType, reportType = "Patient", "Observation", "DiagnosticReport"
+
 	loincSystem = "http://loinc.org"
 	// The IEEE 11073 code of an ECG's lead I.
 	deviceCodeSystem, leadOneCode = "urn:iso:std:iso:11073:10101", "131329"
@@ -35,8 +37,6 @@ type resourceHeader struct {
 	} `json:"meta"`
 	Entries   []bundleEntry     `json:"entry"`
 	Contained []json.RawMessage `json:"contained"`
-	// reportSubject is that of the DiagnosticReport that contains the resource.
-	reportSubject subjectReference
 }
 
 type concept struct {
@@ -68,6 +68,7 @@ type measurement struct {
 	ValueRange, ValueRatio any
 }
 
+// observation also decodes a DiagnosticReport.
 type observation struct {
 	measurement
 	Subject                             subjectReference
@@ -86,11 +87,6 @@ func (c concept) getFirstCode() string {
 
 func (o *observation) getStartText() string {
 	return cmp.Or(o.EffectiveDateTime, o.EffectiveInstant, o.EffectivePeriod.Start, o.EffectivePeriod.End)
-}
-
-type patientResource struct {
-	BirthDate, Gender string
-	Identifiers       []identifier `json:"identifier"`
 }
 
 // fhirReader reads all files twice, because a later version or the Patient may come before or after an Observation.
@@ -123,41 +119,10 @@ func visitNested(entry bundleEntry, visit func(bundleEntry, resourceHeader) erro
 	for _, nested := range header.Entries {
 		err = cmp.Or(err, visitNested(nested, visit))
 	}
-	if err == nil && header.ResourceType == "DiagnosticReport" && len(header.Contained) > 0 {
-		err = visitContained(entry, header, visit)
-	}
 	if err != nil {
 		return err
 	}
 	return visit(entry, header)
-}
-
-// visitContained gives the Observations inside a report its version, its retraction, and IDs that begin with its own.
-func visitContained(entry bundleEntry, report resourceHeader, visit func(bundleEntry, resourceHeader) error) error {
-	var content struct{ Subject subjectReference }
-	if err := decodeResource(entry.Resource, &content); err != nil {
-		return err
-	}
-	for _, resource := range report.Contained {
-		var header resourceHeader
-		if err := decodeResource(resource, &header); err != nil {
-			return err
-		} else if header.ResourceType != "Observation" {
-			continue
-		}
-		localID := header.ID
-		header.ID, header.Meta, header.reportSubject = "", report.Meta, content.Subject
-		if reportName := cmp.Or(entry.FullURL, report.ID); reportName != "" && localID != "" {
-			header.ID = reportName + "#" + localID
-		}
-		if report.getStatusRank() == rankRetracted {
-			header.Status = report.Status
-		}
-		if err := visit(bundleEntry{Resource: resource}, header); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func decodeResource(data []byte, value any) error {
@@ -175,28 +140,28 @@ func (h resourceHeader) getStatusRank() statusRank {
 func (r *fhirReader) indexResource(entry bundleEntry, header resourceHeader) error {
 	r.versions.addDeletion(entry)
 	switch header.ResourceType {
-	case "Patient":
+	case patientType:
 		var patient patientResource
 		if err := decodeResource(entry.Resource, &patient); err != nil {
 			return err
 		}
-		r.subjects.addPatient(entry, header, patient.Identifiers)
-	case "Observation":
+		r.subjects.addPatient(header.ID, entry.FullURL, patient)
+	case observationType, reportType:
 		var o observation
 		rank := header.getStatusRank()
-		// A retracted Observation is often one that was malformed.
-		if err := decodeResource(entry.Resource, &o); err != nil && rank != rankRetracted {
+		// A retracted resource is often one that was malformed. Of a report, only the identity is needed.
+		if err := decodeResource(entry.Resource, &o); err != nil && rank != rankRetracted && header.ResourceType == observationType {
 			return err
 		}
-		if rank >= rankCorrected || slices.ContainsFunc(append(o.Components, o.measurement), r.needsMeasurement) {
-			r.versions.addVersion(getObservationKey(entry, header, &o), r.versions.getVersion(header, &o))
+		if rank >= rankCorrected || header.ResourceType == reportType || r.needsObservation(&o) {
+			r.versions.addVersion(getResourceKey(entry, header, &o), r.versions.getVersion(header, &o))
 		}
 	}
 	return nil
 }
 
-func (r *fhirReader) needsMeasurement(m measurement) bool {
-	return slices.ContainsFunc(m.listCodes(), r.store.NeedsCode)
+func (r *fhirReader) needsObservation(o *observation) bool {
+	return slices.ContainsFunc(append(o.Components, o.measurement), func(m measurement) bool { return slices.ContainsFunc(m.listCodes(), r.store.NeedsCode) })
 }
 
 // locateResource returns a function that adds the position of the current resource to an error.
@@ -206,27 +171,71 @@ func (r *fhirReader) locateResource() func(error) error {
 }
 
 func (r *fhirReader) addResource(entry bundleEntry, header resourceHeader) error {
-	if header.ResourceType == "Patient" {
-		var patient patientResource
-		if err := decodeResource(entry.Resource, &patient); err != nil {
-			return err
-		} else if err := r.subjects.checkSubject(header.ResourceType, r.subjects.addPatient(entry, header, patient.Identifiers)); err != nil {
-			return err
-		}
-		return r.addPerson(patient.BirthDate, patient.Gender, r.locateResource())
-	} else if header.ResourceType != "Observation" || header.getStatusRank() == rankRetracted {
+	if header.ResourceType == patientType {
+		return r.addPatient(header.ID, entry)
+	} else if header.ResourceType != observationType && (header.ResourceType != reportType || len(header.Contained) == 0) || header.getStatusRank() == rankRetracted {
 		return nil
 	}
 	var o observation
 	err := decodeResource(entry.Resource, &o)
-	if err != nil || r.versions.isSuperseded(getObservationKey(entry, header, &o), r.versions.getVersion(header, &o)) {
+	if err != nil || r.versions.isSuperseded(getResourceKey(entry, header, &o), r.versions.getVersion(header, &o)) {
+		return err
+	} else if header.ResourceType == observationType {
+		return r.addObservation(&o, header.Contained)
+	}
+	for _, resource := range header.Contained {
+		err = cmp.Or(err, r.addContainedResult(resource, &o, header.Contained))
+	}
+	return err
+}
+
+func (r *fhirReader) addPatient(id string, entry bundleEntry) error {
+	var patient patientResource
+	if err := decodeResource(entry.Resource, &patient); err != nil {
+		return err
+	} else if err := r.subjects.checkSubject(patientType, r.subjects.addPatient(id, entry.FullURL, patient)); err != nil {
 		return err
 	}
-	err = r.subjects.checkSubject(header.ResourceType, cmp.Or(o.Subject.getPatientName(), header.reportSubject.getPatientName()))
+	return r.addPerson(patient.BirthDate, patient.Gender, r.locateResource())
+}
+
+// addContainedResult adds resource if it is an Observation. It takes the subject and the time of report, unless it has its own.
+func (r *fhirReader) addContainedResult(resource json.RawMessage, report *observation, contained []json.RawMessage) error {
+	var header resourceHeader
+	var o observation
+	if err := decodeResource(resource, &header); err != nil || header.ResourceType != observationType || header.getStatusRank() == rankRetracted {
+		return err
+	} else if err := decodeResource(resource, &o); err != nil {
+		return err
+	}
+	if o.Subject = cmp.Or(o.Subject, report.Subject); o.getStartText() == "" {
+		o.EffectiveDateTime, o.EffectivePeriod = report.EffectiveDateTime, report.EffectivePeriod
+	}
+	return r.addObservation(&o, contained)
+}
+
+// checkObservationSubject also adds a subject that is one of contained.
+func (r *fhirReader) checkObservationSubject(o *observation, contained []json.RawMessage) error {
+	for _, resource := range contained {
+		var header resourceHeader
+		if err := decodeResource(resource, &header); err != nil {
+			return err
+		} else if header.ResourceType == patientType && o.Subject.Reference == "#"+header.ID {
+			return r.addPatient("", bundleEntry{Resource: resource})
+		}
+	}
+	if !r.needsObservation(o) && nonPersonPattern.MatchString(o.Subject.Reference) {
+		return nil
+	}
+	return r.subjects.checkSubject(observationType, getReferenceName(o.Subject.Reference), o.Subject.Identifier.Value)
+}
+
+func (r *fhirReader) addObservation(o *observation, contained []json.RawMessage) error {
+	err := r.checkObservationSubject(o, contained)
 	for _, m := range append(o.Components, o.measurement) {
 		for _, code := range m.listCodes() {
 			if err == nil && r.store.NeedsCode(code) {
-				end, sampleErr := r.addMeasurement(code, &o, m)
+				end, sampleErr := r.addMeasurement(code, o, m)
 				r.noteSource(code, end, r.stream.file.modificationTime)
 				err = r.noteDefect(code, end, sampleErr, r.locateResource())
 			}
@@ -256,21 +265,14 @@ func parseDateTime(text string) (time.Time, error) {
 	return samples.ParseTime(text)
 }
 
-// parsePeriod includes the whole of a date at either end. That date is in the zone of the other end, or else in location.
+// parsePeriod takes a period of one date for that whole day in location. Other dates state only a precision,
+// as those of a night do, so whole days would overlap the next period.
 func parsePeriod(startText, endText string, location *time.Location) (start, end time.Time, err error) {
-	start, startErr := samples.ParseTime(startText)
-	end, endErr := samples.ParseTime(endText)
-	if startErr == nil {
-		location = start.Location()
-	} else if endErr == nil {
-		location = end.Location()
+	if date, err := time.ParseInLocation(time.DateOnly, endText, location); err == nil && startText == endText {
+		return date, date.AddDate(0, 0, 1), nil
 	}
-	if date, err := time.ParseInLocation(time.DateOnly, startText, location); err == nil {
-		start, startErr = date, nil
-	}
-	if date, err := time.ParseInLocation(time.DateOnly, endText, location); err == nil {
-		end, endErr = date.AddDate(0, 0, 1), nil
-	}
+	start, startErr := parseDateTime(startText)
+	end, endErr := parseDateTime(cmp.Or(endText, startText))
 	return start, end, cmp.Or(startErr, endErr)
 }
 
@@ -278,13 +280,7 @@ func parsePeriod(startText, endText string, location *time.Location) (start, end
 func (r *fhirReader) addMeasurement(code string, o *observation, m measurement) (end time.Time, err error) {
 	startText := o.getStartText()
 	endText := cmp.Or(o.EffectivePeriod.End, startText)
-	var start time.Time
-	if o.EffectivePeriod.End != "" {
-		start, end, err = parsePeriod(startText, endText, r.store.GetTime().Location())
-	} else {
-		start, err = parseDateTime(startText)
-		end = start
-	}
+	start, end, err := parsePeriod(startText, o.EffectivePeriod.End, r.store.GetTime().Location())
 	if series := m.ValueSampledData; err == nil && series != nil && series.Period > 0 {
 		// An effective time can be the start of a series. Its points up to the present may be needed.
 		durationMs := min(float64(len(strings.Fields(series.Data)))*series.Period, float64(r.store.GetTime().Sub(start).Milliseconds()))

@@ -44,20 +44,24 @@ func TestOnlyTheLastVersionOfAnObservationCounts(t *testing.T) {
 		return `{"resourceType": "DiagnosticReport", "id": "r", ` + status + `, "contained": [` + observation + `]}`
 	}
 	for name, files := range map[string][2]string{
-		"status":                    {formatStale(id, preliminary), formatCurrent(id)},
-		"update time":               {formatStale(id, amended, firstTime), formatCurrent(id, secondTime)},
-		"version number":            {formatStale(id, `"meta": {"versionId": "9"}`), formatCurrent(id, `"meta": {"versionId": "10"}`)},
-		"correction without a time": {formatStale(id, firstTime), formatCurrent(id, amended)},
-		"correction of the code":    {formatStale(id), formatCurrent() + formatObservation("weight", 70, id, amended)},
-		"URL without an ID":         {formatBundle("urn:uuid:a", formatStale()), formatCurrent() + formatBundle("urn:uuid:a", formatStale(retracted))},
-		"identifier without an ID":  {formatStale(identified, preliminary), formatCurrent(identified)},
-		"URL of one copy":           {formatBundle(firstURL, formatStale(preliminary)), formatCurrent(id)},
-		"deletion":                  {formatBundle(firstURL, formatStale(id)), formatCurrent() + `{"resourceType": "Bundle", "entry": [{"request": {"method": "DELETE", "url": "Observation/17"}}]}`},
-		"ID of another server":      {formatBundle(secondURL, formatObservation("weight", 70, id, amended)), formatBundle(firstURL, formatCurrent(id))},
-		"ID of another code":        {formatObservation("weight", 70, id, secondTime), formatCurrent(id, firstTime)},
-		"identifier of an order":    {formatObservation("weight", 70, identified, retracted), formatCurrent(identified)},
-		"contained":                 {formatReport(preliminary, formatStale(id, preliminary)), formatReport(`"status": "final"`, formatCurrent(id))},
-		"retracted report":          {formatReport(retracted, formatStale(id)), formatCurrent(id)},
+		"status":                     {formatStale(id, preliminary), formatCurrent(id)},
+		"update time":                {formatStale(id, amended, firstTime), formatCurrent(id, secondTime)},
+		"version number":             {formatStale(id, `"meta": {"versionId": "9"}`), formatCurrent(id, `"meta": {"versionId": "10"}`)},
+		"correction without a time":  {formatStale(id, firstTime), formatCurrent(id, amended)},
+		"correction of the code":     {formatStale(id), formatCurrent() + formatObservation("weight", 70, id, amended)},
+		"URL without an ID":          {formatBundle("urn:uuid:a", formatStale()), formatCurrent() + formatBundle("urn:uuid:a", formatStale(retracted))},
+		"identifier without an ID":   {formatStale(identified, preliminary), formatCurrent(identified)},
+		"URL of one copy":            {formatBundle(firstURL, formatStale(preliminary)), formatCurrent(id)},
+		"deletion":                   {formatBundle(firstURL, formatStale(id)), formatCurrent() + `{"resourceType": "Bundle", "entry": [{"request": {"method": "DELETE", "url": "Observation/17"}}]}`},
+		"ID of another server":       {formatBundle(secondURL, formatObservation("weight", 70, id, amended)), formatBundle(firstURL, formatCurrent(id))},
+		"ID of another code":         {formatObservation("weight", 70, id, secondTime), formatCurrent(id, firstTime)},
+		"identifier of an order":     {formatObservation("weight", 70, identified, retracted), formatCurrent(identified)},
+		"contained":                  {formatReport(preliminary, formatStale(id, preliminary)), formatReport(`"status": "final"`, formatCurrent(id))},
+		"retraction of the report":   {formatBundle("https://a.example/DiagnosticReport/r", formatReport(preliminary, formatStale(id))), formatCurrent() + formatReport(retracted, "")},
+		"deletion of the report":     {formatReport(preliminary, formatStale(id)), formatCurrent() + `{"resourceType": "Bundle", "entry": [{"request": {"method": "DELETE", "url": "DiagnosticReport/r"}}]}`},
+		"correction of the report":   {formatReport(preliminary, formatStale(id)), formatReport(amended, formatCurrent(`"id": "other"`))},
+		"version after a retraction": {formatStale(id, retracted, `"meta": {"versionId": "2"}`), formatCurrent(id, `"meta": {"versionId": "3"}`)},
+		"retracted report":           {formatReport(retracted, formatStale(id)), formatCurrent(id)},
 	} {
 		for _, first := range []int{0, 1} {
 			rows, err := importRows(t, writeFiles(t, t.TempDir(), files[first], files[1-first]), 1, "glucose max", "glucose count", "weight max")
@@ -65,6 +69,16 @@ func TestOnlyTheLastVersionOfAnObservationCounts(t *testing.T) {
 			require.Equal(t, []string{"100", "1"}, rows[0][:2], name)
 		}
 	}
+}
+
+func TestObservationsOfTwoProvidersWithOneIDBothCount(t *testing.T) {
+	formatFile := func(patientID string, value int, updateTime string) string {
+		return `{"resourceType": "Patient", "id": "` + patientID + `"}` +
+			formatObservation("glucose", value, `"id": "17", "subject": {"reference": "Patient/`+patientID+`"}, "meta": {"lastUpdated": "`+updateTime+`"}`)
+	}
+	rows, err := importRows(t, writeFiles(t, t.TempDir(), formatFile("p1", 80, "2024-03-29T09:00:00Z"), formatFile("p2", 120, "2024-03-30T09:00:00Z")), 1, "glucose mean")
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"100"}}, rows)
 }
 
 func TestObservationsOfASecondPatientAreRefused(t *testing.T) {
@@ -84,6 +98,12 @@ func TestObservationsOfASecondPatientAreRefused(t *testing.T) {
 	for name, directory := range map[string]string{
 		"names of one Patient": writeFiles(t, t.TempDir(), formatReading(first)+formatReading(`"reference": "urn:uuid:u"`)+formatReading(`"identifier": {"value": "n1"}`)+
 			formatReading(`"reference": "Patient?identifier=https://a.example/mrn%7Cn1"`), formatBundle("urn:uuid:u", patient)),
+		"reference of a laboratory": writeFiles(t, t.TempDir(), patient+formatReading(second+`, "identifier": {"value": "n1"}`)),
+		"merged record":             writeFiles(t, t.TempDir(), `{"resourceType": "Patient", "id": "p1", "link": [{"other": {`+second+`}}]}`+formatReading(second)),
+		"shared identifier":         writeFiles(t, t.TempDir(), patient, strings.Replace(patient, "p1", "p2", 1)+formatReading(`"identifier": {"value": "n1"}`)),
+		"subject that is a device":  writeFiles(t, t.TempDir(), patient+formatReading(first), formatObservation("weight", 1, `"subject": {"reference": "Device/meter"}`)),
+		"contained Patient": writeFiles(t, t.TempDir(), patient+`{"resourceType": "DiagnosticReport", "effectiveDateTime": "2024-03-29", "subject": {"reference": "#p1"}, "contained": [`+
+			patient+","+formatObservation("glucose", 100, `"effectiveDateTime": ""`)+`]}`),
 		"two providers":    writeFiles(t, t.TempDir(), patient+formatReading(first), `{"resourceType": "Patient", "id": "p2"}`+formatReading(second)),
 		"clinical records": writeFiles(t, filepath.Join(t.TempDir(), appleClinicalDirectory), formatReading(first), formatReading(second), patient),
 	} {
@@ -103,6 +123,21 @@ func TestPeriodOfDatesOverlapsTheSamplesOfItsDay(t *testing.T) {
 	rows, err := importRows(t, writeContent(t, content), 1, "steps sum")
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"13500"}}, rows)
+}
+
+func TestConsecutivePeriodsOfTwoDatesDoNotOverlap(t *testing.T) {
+	content := formatSteps(1000, "2024-03-27", "2024-03-28") + formatSteps(1000, "2024-03-28", "2024-03-29") + formatSteps(1000, "2024-03-29", "2024-03-30")
+	rows, err := importRows(t, writeContent(t, content), 1, "steps sum")
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"3000"}}, rows)
+}
+
+func TestOutdatedFileDoesNotShortenTheWindowOfAnotherCode(t *testing.T) {
+	directory := writeFiles(t, t.TempDir(), formatObservation("sleep", 8, `"effectiveDateTime": "2024-03-09"`), formatObservation("steps", 1000))
+	require.NoError(t, os.Chtimes(filepath.Join(directory, "0.json"), time.Time{}, time.Date(2024, 3, 10, 12, 0, 0, 0, time.UTC)))
+	rows, err := importRows(t, directory, 1, "sleep daily_sum", "steps daily_sum")
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"8", "1000"}}, rows)
 }
 
 func TestSeriesThatBeginsBeforeTheWindowHasItsLaterPoints(t *testing.T) {
