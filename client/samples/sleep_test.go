@@ -30,3 +30,12 @@ func TestNightWithTimesInUTCIsOneDay(t *testing.T) {
 	s.add(sleepCode, "30T00:00Z", "31T00:00Z", 8, "h")
 	require.Equal(t, [][]string{{"8"}}, s.readRows())
 }
+
+func TestKnownBugNightWithTimesInUTCIsSplitAtTheEndOfAWindow(t *testing.T) {
+	s := beginTestStore(t, t.TempDir(), newTerms(1, newSource(sleepCode, "daily_sum", 10)))
+	for _, date := range []string{"26", "30"} {
+		s.add(sleepCode, date+"T15:30Z", date+"T18:30Z", 3, "h")
+		s.add(sleepCode, date+"T18:30Z", date+"T23:30Z", 5, "h")
+	}
+	require.Equal(t, [][]string{{"5.5"}}, s.readRows(), "if this is now 8, update sleep-stages-halve-daily-sum.md")
+}

@@ -8,3 +8,4 @@
 - **Test:** `TestObservationsOfASecondPatientAreRefused`.
 - **Cost:** One person's files from two providers need both Patient resources. Two people who each have a Patient, in separate files, differ only by their dates of birth: nothing else in FHIR separates them from one person at two providers.
 - **Regression:** A second tester had five valid exports of one patient refused: a laboratory's reference beside a known identifier, a contained Patient, a merged record, a shared identifier, and a device as subject. The test now has each.
+  The correction merged Patients that share any identifier or link, and the tester then published a twin's readings through a family's insurance number. A name now leads to all Patients that have it, and a file's resources must have one in common.

@@ -97,7 +97,7 @@ type fhirReader struct {
 }
 
 func (i *importer) importFHIR() error {
-	r := &fhirReader{importer: i, versions: newVersionIndex(), subjects: subjectChecker{patientNames: map[string]string{}}}
+	r := &fhirReader{importer: i, versions: newVersionIndex(), subjects: subjectChecker{patients: map[string][]string{}}}
 	for _, visit := range []func(bundleEntry, resourceHeader) error{r.indexResource, r.addResource} {
 		for _, file := range i.fhirFiles {
 			r.subjects.beginFile(file)
@@ -172,7 +172,7 @@ func (r *fhirReader) locateResource() func(error) error {
 
 func (r *fhirReader) addResource(entry bundleEntry, header resourceHeader) error {
 	if header.ResourceType == patientType {
-		return r.addPatient(header.ID, entry)
+		return r.addPatient(header.ID, entry, "")
 	} else if header.ResourceType != observationType && (header.ResourceType != reportType || len(header.Contained) == 0) || header.getStatusRank() == rankRetracted {
 		return nil
 	}
@@ -189,11 +189,12 @@ func (r *fhirReader) addResource(entry bundleEntry, header resourceHeader) error
 	return err
 }
 
-func (r *fhirReader) addPatient(id string, entry bundleEntry) error {
+// addPatient takes a contained Patient without an id, and with its local ID as fallbackName.
+func (r *fhirReader) addPatient(id string, entry bundleEntry, fallbackName string) error {
 	var patient patientResource
 	if err := decodeResource(entry.Resource, &patient); err != nil {
 		return err
-	} else if err := r.subjects.checkSubject(patientType, r.subjects.addPatient(id, entry.FullURL, patient)); err != nil {
+	} else if err := r.subjects.checkSubject(patientType, append(listPatientNames(id, entry.FullURL, patient), fallbackName)...); err != nil {
 		return err
 	}
 	return r.addPerson(patient.BirthDate, patient.Gender, r.locateResource())
@@ -221,7 +222,7 @@ func (r *fhirReader) checkObservationSubject(o *observation, contained []json.Ra
 		if err := decodeResource(resource, &header); err != nil {
 			return err
 		} else if header.ResourceType == patientType && o.Subject.Reference == "#"+header.ID {
-			return r.addPatient("", bundleEntry{Resource: resource})
+			return r.addPatient("", bundleEntry{Resource: resource}, o.Subject.Reference)
 		}
 	}
 	if !r.needsObservation(o) && nonPersonPattern.MatchString(o.Subject.Reference) {
@@ -273,6 +274,12 @@ func parsePeriod(startText, endText string, location *time.Location) (start, end
 	}
 	start, startErr := parseDateTime(startText)
 	end, endErr := parseDateTime(cmp.Or(endText, startText))
+	// The noon of a date must not pass a time of that day at the other end.
+	if end.Before(start) && strings.HasPrefix(endText, startText) {
+		start = end
+	} else if end.Before(start) && strings.HasPrefix(startText, endText) {
+		end = start
+	}
 	return start, end, cmp.Or(startErr, endErr)
 }
 

@@ -40,67 +40,79 @@ var nonPersonPattern = regexp.MustCompile(`(^|/)(Device|Location)/`)
 type patientResource struct {
 	BirthDate, Gender string
 	Identifiers       []identifier `json:"identifier"`
-	// Links name other records of the same person.
-	Links []struct{ Other subjectReference } `json:"link"`
+	Links             []struct {
+		Other subjectReference
+		Type  string
+	} `json:"link"`
+}
+
+// listNames returns the names that the Patient may share with a relative.
+func (p patientResource) listNames() (names []string) {
+	for _, id := range p.Identifiers {
+		names = append(names, id.Value)
+	}
+	if p.BirthDate != "" {
+		names = append(names, "born "+p.BirthDate)
+	}
+	return names
 }
 
 // subjectChecker refuses the records of a second person, who signed nothing. A file has one patient. Several
 // files may name that patient differently only if each name has a Patient, whose dates of birth addPerson compares.
 type subjectChecker struct {
-	// patientNames leads from each name of a Patient toward its main name, which leads to itself.
-	patientNames map[string]string
-	// fileSubject is the patient of the current file, and importSubject that of all files if they have no Patient.
-	fileSubject, importSubject string
-	isAppleFile                bool
+	// patients has the main names of the Patients that have each name.
+	patients map[string][]string
+	// fileSubjects are the patients to whom all resources of the current file so far can belong.
+	fileSubjects []string
+	// importSubject is the subject of all files if they have no Patient.
+	importSubject string
+	isAppleFile   bool
 }
 
-// addPatient returns a name of the Patient, or "". Patients that share a name are one person.
-func (c *subjectChecker) addPatient(id, fullURL string, patient patientResource) string {
-	names := []string{id, getReferenceName(fullURL)}
-	for _, id := range patient.Identifiers {
-		names = append(names, id.Value)
-	}
+func listPatientNames(id, fullURL string, patient patientResource) []string {
+	return append([]string{id, getReferenceName(fullURL)}, patient.listNames()...)
+}
+
+// addPatient also takes the names of the records that were merged with this one.
+func (c *subjectChecker) addPatient(id, fullURL string, patient patientResource) {
+	names := listPatientNames(id, fullURL, patient)
+	mainName := cmp.Or(names...)
 	for _, link := range patient.Links {
-		names = append(names, getReferenceName(link.Other.Reference))
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
-	mainName := c.findMainName(names...)
-	for _, name := range names {
-		c.patientNames[c.findMainName(name)] = mainName
-	}
-	return mainName
-}
-
-// findMainName returns that of the first of names that a Patient has, or else the first that is not empty.
-func (c *subjectChecker) findMainName(names ...string) string {
-	for _, name := range names {
-		if _, found := c.patientNames[name]; found {
-			for c.patientNames[name] != name {
-				name = c.patientNames[name]
-			}
-			return name
+		if link.Type != "seealso" {
+			names = append(names, getReferenceName(link.Other.Reference))
 		}
 	}
-	return cmp.Or(names...)
+	for _, name := range names {
+		if name != "" && !slices.Contains(c.patients[name], mainName) {
+			c.patients[name] = append(c.patients[name], mainName)
+		}
+	}
 }
 
 func (c *subjectChecker) beginFile(file inputFile) {
-	c.fileSubject, c.isAppleFile = "", path.Base(path.Dir(file.name)) == appleClinicalDirectory
+	c.fileSubjects, c.isAppleFile = nil, path.Base(path.Dir(file.name)) == appleClinicalDirectory
 }
 
-// checkSubject takes the names that one resource gives its subject.
+// checkSubject takes the names that one resource gives its subject. The first that a Patient has decides.
 func (c *subjectChecker) checkSubject(resourceType string, names ...string) error {
-	name := c.findMainName(names...)
+	name := cmp.Or(names...)
 	if name == "" {
 		return nil
 	}
-	_, hasPatient := c.patientNames[name]
-	if c.fileSubject = cmp.Or(c.fileSubject, name); c.fileSubject != name {
+	subjects := []string{name}
+	knownIndex := slices.IndexFunc(names, func(name string) bool { return c.patients[name] != nil })
+	if knownIndex >= 0 {
+		subjects = c.patients[names[knownIndex]]
+	}
+	if c.fileSubjects == nil {
+		c.fileSubjects = slices.Clone(subjects)
+	}
+	if c.fileSubjects = slices.DeleteFunc(c.fileSubjects, func(subject string) bool { return !slices.Contains(subjects, subject) }); len(c.fileSubjects) == 0 {
 		return fmt.Errorf("the %s is that of a second patient, expected the records of one", resourceType)
-	} else if hasPatient || c.isAppleFile {
+	} else if knownIndex >= 0 || c.isAppleFile {
 		return nil
 	}
-	if c.importSubject = cmp.Or(c.importSubject, name); c.importSubject != name || len(c.patientNames) > 0 {
+	if c.importSubject = cmp.Or(c.importSubject, name); c.importSubject != name || len(c.patients) > 0 {
 		return errors.New("the Observation may be that of a second patient: its subject differs from that of other resources, and no Patient resource has its ID or identifier")
 	}
 	return nil

@@ -90,6 +90,9 @@ func TestObservationsOfASecondPatientAreRefused(t *testing.T) {
 		"identifiers":         {formatReading(`"identifier": {"value": "n1"}`) + formatReading(`"identifier": {"value": "n2"}`)},
 		"files and a Patient": {formatReading(first), formatReading(second), patient},
 		"files":               {formatReading(first), formatReading(second)},
+		"shared identifier":   {patient + strings.Replace(patient, "p1", "p2", 1) + formatReading(second)},
+		"related person":      {`{"resourceType": "Patient", "id": "p1", "link": [{"type": "seealso", "other": {"reference": "RelatedPerson/p2"}}]}` + formatReading(second)},
+		"contained Patient":   {patient + formatObservation("glucose", 100, `"subject": {"reference": "#baby"}, "contained": [{"resourceType": "Patient", "id": "baby"}]`)},
 		"contained":           {patient + `{"resourceType": "DiagnosticReport", "subject": {` + second + `}, "contained": [` + formatObservation("glucose", 100) + `]}`},
 	} {
 		_, err := importRows(t, writeFiles(t, t.TempDir(), files...), 1, "glucose max")
@@ -130,6 +133,13 @@ func TestConsecutivePeriodsOfTwoDatesDoNotOverlap(t *testing.T) {
 	rows, err := importRows(t, writeContent(t, content), 1, "steps sum")
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"3000"}}, rows)
+}
+
+func TestPeriodMayHaveADateAndATimeOfThatDay(t *testing.T) {
+	content := formatSteps(1000, "2024-03-28", "2024-03-28T09:00:00Z") + formatSteps(100, "2024-03-29T15:00:00Z", "2024-03-29")
+	rows, err := importRows(t, writeContent(t, content), 1, "steps sum")
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"1100"}}, rows)
 }
 
 func TestOutdatedFileDoesNotShortenTheWindowOfAnotherCode(t *testing.T) {
