@@ -273,6 +273,24 @@ func TestSimulatePrintsIntervalsAndASpentBudget(t *testing.T) {
 	require.Regexp(t, `(?s)hazard ratio: sex: F vs M +[\d.]+ \([\d.]+ to [\d.]+\), p .*sex = M: survival at 4 +0\.\d+ \(.*No result: 0 patients have`, output)
 }
 
+func TestPrivateLinearFitClampsItsLabelOnlyToAStatedRange(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(1, 6)), []byte("treated,cost\n")
+	for i := range 30_000 {
+		table = fmt.Appendf(table, "%d,%.2f\n", i%2, float64(1+i%2)*math.Exp(random.NormFloat64()))
+	}
+	const model = "architecture: linear, task: regression, label: cost, categories: {treated: ['0', '1']}, "
+	fit := runTrial(t, table, "", model+"ranges: {cost: [0, 100]}", "--sweep=schedule.version_limit=12", "--query=coefficients").Results[0].Result.Fit
+	require.True(t, fit.HasConverged)
+	require.InDelta(t, math.Exp(0.5), fit.Coefficients[1].Value, 3**fit.Coefficients[1].StandardError)
+
+	table = table[:2000+slices.Index(table[2000:], '\n')+1]
+	_, err := simulateTable(t, table, "", model+"sample_data: data.csv", "--query=coefficients")
+	require.ErrorContains(t, err, "needs the range of the label")
+	output, err := simulateTable(t, table, "", model+"sample_data: data.csv", "--query=coefficients --outcome cost=0:50")
+	require.NoError(t, err)
+	require.Contains(t, output, "clamped to the range 0 to 50.")
+}
+
 func TestInvalidQueryFailsBeforeTheTraining(t *testing.T) {
 	table := cohort{patientCount: 100, intercept: -1}.generateTable(5)
 	for text, expected := range map[string]string{

@@ -13,8 +13,10 @@ import (
 const (
 	// MaxCoefficientCount bounds the intercepts and the inputs of a Regression together, so that its vector fits a query.
 	MaxCoefficientCount = 175
-	// maxResidual clamps a linear regression's residual under a RecordLimit, in scales of the outcome.
-	maxResidual = 2
+	// maxOutcome clamps a standardized numeric outcome under a RecordLimit. For a result of NewVariable, it is the end of the range.
+	maxOutcome = RangeDeviationCount / 2
+	// squaredResidualUnit divides a squared residual under a RecordLimit, so that it takes little of the norm.
+	squaredResidualUnit = maxOutcome * maxOutcome
 	// maxLogHazard keeps the cumulative hazard of an interval finite. At it, survival is below 1e-64.
 	maxLogHazard = 5
 )
@@ -24,6 +26,7 @@ const (
 //
 // A numeric Outcome selects linear regression, and a binary one logistic regression. With FollowUp, it is the
 // discrete-time proportional hazards model, which has the complementary log-log link and an intercept for each interval.
+// A RecordLimit clamps a numeric Outcome to three scales around its center, so build that with NewVariable from its range.
 type Regression struct {
 	RecordLimit
 	Outcome    Variable   `json:"outcome"`
@@ -192,12 +195,14 @@ func (r *Regression) fillTerms(t *recordTerms, o observation) {
 	var maxResidualSum, maxSquaredResidualSum, maxVarianceSum, maxSquaredVarianceSum float64
 	offset := floats.Dot(r.Start[count:], o.inputs)
 	for i, outcome := range o.outcomes {
-		residualBound, variance := float64(maxResidual), 1.0
+		var residualBound, variance float64
 		switch predicted := r.Start[i] + offset; {
 		case r.isLinear():
-			if t.residuals[i], t.variances[i] = outcome-predicted, 1; r.isBounded() && math.Abs(t.residuals[i]) > maxResidual {
-				t.residuals[i], t.variances[i] = math.Copysign(maxResidual, t.residuals[i]), 0
+			if r.isBounded() {
+				outcome = min(max(outcome, -maxOutcome), maxOutcome)
 			}
+			residualBound, variance = maxOutcome+math.Abs(predicted), 1
+			t.residuals[i], t.variances[i] = outcome-predicted, variance
 		case r.FollowUp == nil:
 			probability := 1 / (1 + math.Exp(-predicted))
 			residualBound, variance = max(probability, 1-probability), probability*(1-probability)
@@ -215,7 +220,7 @@ func (r *Regression) fillTerms(t *recordTerms, o observation) {
 	if r.FollowUp != nil {
 		maxResidualSum, maxSquaredResidualSum = max(maxResidualSum, 1), maxSquaredResidualSum+1
 	} else if r.isLinear() {
-		maxDispersion = maxResidual * maxResidual
+		maxDispersion = maxSquaredResidualSum / squaredResidualUnit
 	}
 	var squareSum, fourthPowerSum float64
 	for _, input := range o.inputs {
@@ -245,7 +250,9 @@ func (r *Regression) addObservation(values []float64, o observation, t *recordTe
 	}
 	dispersion := floats.Sum(t.variances)
 	if addTriangle(information, o.inputs, informationWeight*dispersion); r.isLinear() {
-		dispersion = t.residuals[0] * t.residuals[0]
+		if dispersion = t.residuals[0] * t.residuals[0]; r.isBounded() {
+			dispersion /= squaredResidualUnit
+		}
 	}
 	information[countTriangle(len(o.inputs))] += informationWeight * weight * dispersion
 }

@@ -26,6 +26,12 @@ type Fit struct {
 	IsClustered bool `json:"clustered"`
 	// IsSeparated is set if some predictors determine the outcome. Their coefficients have no finite estimate.
 	IsSeparated bool `json:"separated,omitzero"`
+	// NarrowColumns vary too little, for their center and scale, to exceed the noise. Their intervals are withheld or wide, and widen the others.
+	NarrowColumns []string `json:"narrow_columns,omitempty"`
+	// NearlySeparated names the strong coefficients that have no interval, because noise cannot exclude their separation.
+	NearlySeparated []string `json:"nearly_separated,omitempty"`
+	// OutcomeRange is the range to which a RecordLimit clamps a numeric outcome.
+	OutcomeRange *Range `json:"outcome_range,omitempty"`
 	// Coefficients begin with the intercept, except in FamilyHazard.
 	Coefficients []Coefficient `json:"coefficients"`
 }
@@ -59,10 +65,8 @@ type newtonStep struct {
 	// clusterCount is the number of devices with a complete record. It is 0 under a RecordLimit.
 	clusterCount, previousDecrement float64
 	isLinear                        bool
-	// constantIndexes are those of the inputs whose variance does not exceed the noise.
-	constantIndexes []int
-	// minSquaredDistance is the assumed one from the start to the optimum, along the other inputs that vary little.
-	minSquaredDistance float64
+	// inputs has an element for each slope if the sums have noise, unless that hides totalInformation.
+	inputs []inputMoments
 }
 
 const (
@@ -70,8 +74,8 @@ const (
 	maxExactDecrement = 0.01
 	// maxExactStep bounds each standardized coefficient's last step. Under separation, only the decrement vanishes.
 	maxExactStep = 0.1
-	// minStartDeviation is the slope of a strong predictor, per standard deviation.
-	minStartDeviation = 0.8
+	// remainderFactor is that of the second order in a Taylor series. maxRemainder bounds that term, in standard errors.
+	remainderFactor, maxRemainder = 0.5, 0.5
 )
 
 func (r *Regression) solveSums(sums []noisySum) *newtonStep {
@@ -110,8 +114,8 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 		minEigenvalue = math.Inf(1)
 	}
 	s.invertInformation(information, minEigenvalue)
-	if s.informationVariance > 0 {
-		s.findConstantInputs(information, minEigenvalue)
+	if s.informationVariance > 0 && !math.IsInf(minEigenvalue, 1) {
+		s.measureInputs(information, r.Predictors)
 	}
 	mat.NewVecDense(size, s.step).MulVec(s.inverse, mat.NewVecDense(size, s.score))
 	s.slopeNorm = floats.Norm(floats.AddTo(make([]float64, size), r.Start, s.step)[interceptCount:], 2)
@@ -119,7 +123,7 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 	case !r.isLinear():
 		s.dispersion = min(max(dispersionSum, noise)/s.totalInformation, 1)
 	case r.isBounded():
-		s.dispersion = max(dispersionSum, noise) / s.totalInformation
+		s.dispersion = squaredResidualUnit * max(dispersionSum, noise) / s.totalInformation
 	default:
 		s.dispersion = max(dispersionSum-floats.Dot(s.score, s.step), 0) / (s.totalInformation - float64(size))
 	}
@@ -148,32 +152,47 @@ func (s *newtonStep) invertInformation(information *mat.SymDense, minEigenvalue 
 	}
 }
 
-// findConstantInputs tests the information of each input about its mean. An almost constant input away from its center
-// is collinear with the intercepts, and its slope per assumed scale can exceed any allowance of computeVariance.
-func (s *newtonStep) findConstantInputs(information *mat.SymDense, minEigenvalue float64) {
-	const minNoiseDeviations, minTrainedVariance = 3, 0.5
-	minInformation := max(minEigenvalue, minNoiseDeviations*math.Sqrt(s.informationVariance))
-	for index := s.interceptCount; index < len(s.step); index++ {
-		var mean float64
-		for i := range s.interceptCount {
-			mean += information.At(i, index) / s.totalInformation
-		}
-		centered, squaredNorm := information.At(index, index)-mean*mean*s.totalInformation, 1+float64(s.interceptCount)*mean*mean
-		if centered <= minInformation*squaredNorm {
-			s.constantIndexes = append(s.constantIndexes, index)
-			continue
-		}
-		// Training misses most of the slope of an input with a low variance, and noise that raises its information shortens the step.
-		s.minSquaredDistance += minStartDeviation * minStartDeviation * squaredNorm * max(s.totalInformation/centered-1/minTrainedVariance, 0)
+// isSeparated reports whether some coefficient diverges.
+func (s *newtonStep) isSeparated() bool {
+	if s.hasVanishingDecrement() {
+		return true
 	}
+	for i := range s.step {
+		contrast := mat.NewVecDense(len(s.step), nil)
+		if contrast.SetVec(i, 1); s.hasVanishingResiduals(contrast) {
+			return true
+		}
+	}
+	return false
 }
 
-// isSeparated reports whether a long step remains although the decrement is small. Each step
+// hasVanishingDecrement reports whether a long step remains although the decrement is small. Each step
 // then divides the decrement by e, where one toward a finite optimum would square it.
-func (s *newtonStep) isSeparated() bool {
+func (s *newtonStep) hasVanishingDecrement() bool {
 	const minDecrementRatio = 0.2
 	decrement := floats.Dot(s.score, s.step)
 	return s.hasLongStep() && decrement <= maxExactDecrement && s.previousDecrement > 0 && decrement > minDecrementRatio*s.previousDecrement
+}
+
+// hasVanishingResiduals detects separation where changing contributors keep the decrement up. Along contrast, a long step
+// remains, and the squared residuals are far below their expected value, because no record contradicts that step.
+func (s *newtonStep) hasVanishingResiduals(contrast *mat.VecDense) bool {
+	const maxVarianceRatio, minClustersPerCoefficient = 0.2, 5
+	if s.isLinear || !s.hasStalled() || s.clusterCount < minClustersPerCoefficient*float64(len(s.step)) {
+		return false
+	}
+	var influence mat.VecDense
+	influence.MulVec(s.inverse, contrast)
+	return math.Abs(floats.Dot(contrast.RawVector().Data, s.step)) > maxExactStep*contrast.Norm(2) &&
+		mat.Inner(&influence, s.scoreProducts, &influence) < maxVarianceRatio*mat.Dot(contrast, &influence)
+}
+
+// hasStalled reports whether the decrement has stopped falling, and the step's error of the second order is below half a standard error.
+func (s *newtonStep) hasStalled() bool {
+	const minStalledRatio = 0.5
+	decrement := floats.Dot(s.score, s.step)
+	return s.previousDecrement > 0 && decrement >= minStalledRatio*s.previousDecrement &&
+		remainderFactor*decrement/math.Sqrt(s.totalInformation) <= maxRemainder*s.dispersion
 }
 
 func (s *newtonStep) hasLongStep() bool {
@@ -183,7 +202,7 @@ func (s *newtonStep) hasLongStep() bool {
 // hasConverged requires, without noise, a step below a tenth of a standard error. With noise, or once other contributors keep the
 // decrement from falling, the step's error of the second order must be below half of one. Noise may also explain the whole score.
 func (s *newtonStep) hasConverged() bool {
-	const maxRemainder, remainderFactor, noiseLevel, minStalledRatio = 0.5, 0.5, 0.99, 0.5
+	const noiseLevel = 0.99
 	size, decrement := float64(len(s.score)), floats.Dot(s.score, s.step)
 	switch {
 	case s.inverse.Trace() == 0:
@@ -192,8 +211,7 @@ func (s *newtonStep) hasConverged() bool {
 	case decrement <= maxExactDecrement*s.dispersion:
 		return !s.hasLongStep() || s.isSeparated()
 	default:
-		return s.previousDecrement > 0 && decrement >= minStalledRatio*s.previousDecrement &&
-			remainderFactor*decrement/math.Sqrt(s.totalInformation) <= maxRemainder*s.dispersion
+		return s.hasStalled()
 	}
 	noiseDecrement := s.scoreVariance * s.inverse.Trace()
 	remainder := remainderFactor * (decrement - noiseDecrement) / math.Sqrt(s.totalInformation)
@@ -214,23 +232,19 @@ func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) fl
 	influence.MulVec(s.inverse, contrast)
 	variance := s.designEffect * s.dispersion * mat.Dot(contrast, influence)
 	// The standard error of a coefficient that diverges is at least its step over the root of the decrement.
-	diverges := s.isSeparated() && variance > maxExactStep*maxExactStep/maxExactDecrement*mat.Dot(contrast, contrast)
-	if diverges || slices.ContainsFunc(s.constantIndexes, func(index int) bool { return weights[index] != 0 }) {
+	diverges := s.hasVanishingDecrement() && variance > maxExactStep*maxExactStep/maxExactDecrement*mat.Dot(contrast, contrast)
+	if diverges || s.hasVanishingResiduals(contrast) {
 		return math.NaN()
 	}
 	if clusterCount > 0 {
 		variance = max(variance, mat.Inner(influence, s.scoreProducts, influence)*clusterCount/(clusterCount-1))
 	}
 	if s.scoreVariance > 0 {
-		// An unresolved direction keeps much of its start, whose error the sums do not show. Each slope's
-		// may be that of a strong predictor, or the whole effect of the model, which training spreads over collinear columns.
-		startDeviation := max(minStartDeviation, s.slopeNorm)
-		slopes := unresolvedPart.RawVector().Data[s.interceptCount:]
-		variance += startDeviation * startDeviation * floats.Dot(slopes, slopes)
+		variance += s.computeStartVariance(weights, unresolvedPart.RawVector().Data, influence.RawVector().Data)
 	}
 	// The noise of the information multiplies the distance from the start to the optimum, which is the step without its noise.
 	inverseNorm := mat.Norm(s.inverse, 2)
-	squaredDistance := max(floats.Dot(s.step, s.step)-s.scoreVariance*inverseNorm*inverseNorm, s.minSquaredDistance)
+	squaredDistance := max(floats.Dot(s.step, s.step)-s.scoreVariance*inverseNorm*inverseNorm, 0)
 	return variance + (s.scoreVariance+s.informationVariance*squaredDistance)*mat.Dot(influence, influence)
 }
 
@@ -260,6 +274,14 @@ func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noi
 	if r.isLinear() {
 		unit, origin = r.Outcome.Scales[0], r.Outcome.Centers[0]
 		distribution = distuv.StudentsT{Sigma: 1, Nu: max(recordCount.value-float64(len(r.Start)), 1)}
+		if r.isBounded() {
+			fit.OutcomeRange = &Range{origin - maxOutcome*unit, origin + maxOutcome*unit}
+		}
+	}
+	for _, input := range solved.inputs {
+		if input.isNarrow() {
+			fit.NarrowColumns = append(fit.NarrowColumns, input.name)
+		}
 	}
 	estimates := floats.AddTo(make([]float64, len(r.Start)), r.Start, solved.step)
 	estimateCoefficient := func(name string, weights []float64, offset float64) Coefficient {
@@ -279,6 +301,9 @@ func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noi
 			}
 			weights[index], interceptWeights[index], index = 1/scale, -predictor.Centers[i]/scale, index+1
 			coefficient := estimateCoefficient(name, weights, 0)
+			if coefficient.Interval != nil && !r.widenStrongCategory(coefficient.Interval, solved, predictor, index-1-i, i) {
+				coefficient, fit.NearlySeparated = Coefficient{Name: name}, append(fit.NearlySeparated, name)
+			}
 			if coefficient.Interval != nil && !r.isLinear() {
 				coefficient.Ratio = coefficient.computeExponential()
 			}
@@ -292,12 +317,23 @@ func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noi
 
 func (f *Fit) listNotes() (notes []string) {
 	if !f.HasConverged {
-		notes = append(notes, "The fit has NOT converged, so these estimates and intervals are unreliable. The same query, as the next version, continues it.")
+		notes = append(notes, "The fit has NOT converged, so these estimates and intervals are unreliable. The same query, as the next version, continues it. "+
+			"A fit never converges if its predictors separate all outcomes.")
 	} else {
 		notes = append(notes, "The fit has converged.")
 	}
 	if f.IsSeparated {
 		notes = append(notes, "Some predictors separate the outcomes, as a category without an event does. Their coefficients have no finite estimate.")
+	}
+	for _, name := range f.NarrowColumns {
+		notes = append(notes, fmt.Sprintf("The column %q fills too little of its range for the noise, so intervals are withheld or wide. "+
+			"Give its usual values as --column NAME=MIN:MAX, which clamps nothing.", name))
+	}
+	for _, name := range f.NearlySeparated {
+		notes = append(notes, fmt.Sprintf("The effect of %q is strong, but has no interval: within the noise, a category may have no events, or only events.", name))
+	}
+	if f.OutcomeRange != nil {
+		notes = append(notes, fmt.Sprintf("The outcome is clamped to the range %.6g to %.6g.", f.OutcomeRange.Min, f.OutcomeRange.Max))
 	}
 	notes = append(notes, "Coefficients are per unit of their column, adjusted for the others, and from the records without a missing value.")
 	if f.IsClustered {

@@ -122,3 +122,134 @@ func TestPrivateSlopeOfAColumnThatFillsLittleOfItsRangeIsWithheld(t *testing.T) 
 	}
 	require.LessOrEqual(t, creatinine.totalCount-creatinine.hitCount, 0.05*seedCount)
 }
+
+// The three columns are the body mass index, glucose and systolic pressure, under wide ranges.
+func TestPrivateIntervalOfAColumnNearTheNoiseCoversTheTruth(t *testing.T) {
+	const patientCount = 3000
+	means, deviations, slopes := []float64{27, 100, 125}, []float64{4, 15, 15}, []float64{0.12, 0.05, 0.02}
+	regression := &Regression{RecordLimit: oneRecord, Outcome: eventOutcome, Start: []float64{0, 0.3, 0.1, 0.1}}
+	for i, bounds := range []Range{{10, 80}, {20, 600}, {60, 260}} {
+		regression.Predictors = append(regression.Predictors, NewVariable(Column{Name: string(rune('a' + i)), Range: bounds}))
+	}
+	regression.ChooseGains(Assumptions{PatientCount: patientCount, NoiseDeviation: defaultNoise})
+	var shown coverage
+	for seed := range uint64(200) {
+		random, records := rand.New(rand.NewPCG(seed, 8)), make([][]float64, patientCount)
+		for i := range records {
+			record, logOdds := make([]float64, len(slopes)+1), -1.0
+			for j, slope := range slopes {
+				difference := deviations[j] * random.NormFloat64()
+				record[j], logOdds = means[j]+difference, logOdds+slope*difference
+			}
+			if records[i] = record; random.Float64() < 1/(1+math.Exp(-logOdds)) {
+				record[len(slopes)] = 1
+			}
+		}
+		report, _ := publishSums(t, regression, removeRecordWeight(regression, regression.sumRecords(records), patientCount), patientCount, defaultNoise, random)
+		for i, coefficient := range report.Fit.Coefficients[1:] {
+			if coefficient.Interval != nil && report.Fit.HasConverged {
+				shown.addInterval(coefficient.Interval, slopes[i])
+			}
+		}
+	}
+	t.Logf("%+v", shown)
+	require.Positive(t, shown.totalCount)
+	require.GreaterOrEqual(t, shown.hitCount, 0.95*shown.totalCount)
+}
+
+// runPrivateFits publishes one round of regression for each of 60 populations.
+func runPrivateFits(t *testing.T, regression *Regression, patientCount int, drawRecord func(*rand.Rand) []float64) (fits []*Fit) {
+	regression.RecordLimit = oneRecord
+	regression.ChooseGains(Assumptions{PatientCount: float64(patientCount), NoiseDeviation: defaultNoise})
+	for seed := range uint64(60) {
+		random, records := rand.New(rand.NewPCG(seed, 9)), make([][]float64, patientCount)
+		for i := range records {
+			records[i] = drawRecord(random)
+		}
+		report, _ := publishSums(t, regression, removeRecordWeight(regression, regression.sumRecords(records), patientCount), patientCount, defaultNoise, random)
+		fits = append(fits, report.Fit)
+	}
+	return fits
+}
+
+func drawEvent(random *rand.Rand, logOdds float64) float64 {
+	return math.Floor(random.Float64() + 1/(1+math.Exp(-logOdds)))
+}
+
+func countMisses(fits []*Fit, index int, truth float64) (missCount, shownCount int) {
+	var shown coverage
+	for _, fit := range fits {
+		if interval := fit.Coefficients[index].Interval; interval != nil {
+			shown.addInterval(interval, truth)
+		}
+	}
+	return int(shown.totalCount - shown.hitCount), int(shown.totalCount)
+}
+
+func TestPrivateIntervalAllowsForANarrowConfounder(t *testing.T) {
+	regression := &Regression{Outcome: eventOutcome, Start: []float64{0, 0.8, 0.3}, Predictors: []Variable{
+		NewVariable(Column{Name: "age", Range: Range{20, 100}}), NewVariable(Column{Name: "creatinine", Range: Range{0, 15}}),
+	}}
+	fits := runPrivateFits(t, regression, 3000, func(random *rand.Rand) []float64 {
+		common := random.NormFloat64()
+		age, creatinine := 60+12*common, math.Exp(0.3*(0.6*common+0.8*random.NormFloat64()))
+		return []float64{age, creatinine, drawEvent(random, -4.9+0.04*age+1.5*creatinine)}
+	})
+	missCount, shownCount := countMisses(fits, 1, 0.04)
+	require.Equal(t, len(fits), shownCount)
+	require.LessOrEqual(t, missCount, 3)
+	require.Contains(t, fits[0].listNotes()[1], `"creatinine" fills too little of its range`)
+}
+
+func TestPrivateLinearFitOfASkewedOutcomeCoversTheDifferenceOfTheMeans(t *testing.T) {
+	regression := &Regression{
+		Outcome: NewVariable(Column{Name: "cost", Range: Range{0, 100}}), Start: []float64{-2.85, 0.04},
+		Predictors: []Variable{NewVariable(Column{Name: "treated", Categories: []string{"no", "yes"}})},
+	}
+	fits := runPrivateFits(t, regression, 20_000, func(random *rand.Rand) []float64 {
+		treated := float64(random.IntN(2))
+		return []float64{treated, (1 + treated) * math.Exp(random.NormFloat64())}
+	})
+	missCount, shownCount := countMisses(fits, 1, math.Exp(0.5))
+	require.Equal(t, len(fits), shownCount)
+	require.LessOrEqual(t, missCount, 6)
+	require.Contains(t, fits[0].listNotes(), "The outcome is clamped to the range 0 to 100.")
+}
+
+func TestPrivateIntervalOfAStrongCategoryIsWithheldOrCoversTheTruth(t *testing.T) {
+	for _, sign := range []float64{-1, 1} {
+		for _, effect := range []float64{2.3, 4, 100} {
+			predictor := Variable{Name: "exposed", Categories: []string{"no", "yes"}, Centers: []float64{0.1}, Scales: []float64{0.3}}
+			start := sign * min(0.8*effect, 2.8)
+			regression := &Regression{Outcome: eventOutcome, Predictors: []Variable{predictor}, Start: []float64{sign + 0.1*start, 0.3 * start}}
+			fits := runPrivateFits(t, regression, 10_000, func(random *rand.Rand) []float64 {
+				exposed := math.Floor(random.Float64() + 0.1)
+				return []float64{exposed, drawEvent(random, sign*(1+effect*exposed))}
+			})
+			missCount, shownCount := countMisses(fits, 1, sign*effect)
+			t.Log(sign*effect, missCount, shownCount)
+			require.LessOrEqual(t, missCount, 6, sign*effect)
+			require.Equal(t, effect < 3, shownCount > len(fits)/2, sign*effect)
+		}
+	}
+}
+
+func TestSeparationIsFoundIfTheContributorsDifferBetweenRounds(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 10))
+		devices := drawDevices(random, 400)
+		for i, records := range devices {
+			if records[0][4] = 0; i < 20 {
+				records[0][4], records[0][5] = 1, 0
+			}
+		}
+		fit := runExactFit(t, len(trueSlopes), func() [][][]float64 {
+			random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+			return devices[:380]
+		})
+		require.True(t, fit.IsSeparated, seed)
+		for i, coefficient := range fit.Coefficients {
+			require.Equal(t, i == 5, coefficient.Interval == nil, "seed %d, %s", seed, coefficient.Name)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type outcomeFlags struct {
 }
 
 func (f *outcomeFlags) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.outcome, "outcome", "", "for your own model, a column of the terms, as `NAME`=MIN:MAX, or NAME=CATEGORY,CATEGORY with the event last")
+	cmd.Flags().StringVar(&f.outcome, "outcome", "", "for your own model, a column of the terms, as `NAME`=MIN:MAX, or NAME=CATEGORY,CATEGORY with the event last; or the range of a built-in model's numeric label")
 	cmd.Flags().StringVar(&f.timeColumn, "time", "", "for your own model, the `column` with the time of the event or of censoring")
 	cmd.Flags().Float64SliceVar(&f.intervalEnds, "intervals", nil, "the `ENDS` of the intervals of time (default: those of a built-in model)")
 }
@@ -57,6 +57,22 @@ func (f *outcomeFlags) parseOutcome(spec *train.Spec) (outcome query.Variable, f
 	return outcome, followUp, err
 }
 
+// parseLabelRange returns a numeric label with the range to which a RecordLimit clamps it.
+// It assumes no range from the label's scale, because that would cut off the tail of a skewed label.
+func (f *outcomeFlags) parseLabelRange(spec *train.Spec) (query.Variable, error) {
+	column := query.Column{Name: spec.Label.Name, Range: spec.Ranges[spec.Label.Name]}
+	if f.outcome != "" {
+		var err error
+		if column, err = parseColumn("--outcome", f.outcome, nil); err != nil {
+			return query.Variable{}, err
+		}
+	}
+	if column.Name != spec.Label.Name || column.Range == (query.Range{}) {
+		return query.Variable{}, fmt.Errorf("a linear fit with privacy or --max-records needs the range of the label, under the key ranges or as --outcome %s=MIN:MAX", spec.Label.Name)
+	}
+	return query.NewVariable(column), nil
+}
+
 type coefficientFlags struct {
 	outcomeFlags
 	columns []string
@@ -80,7 +96,12 @@ func newCoefficientsQuery() queryCommand {
 
 func (f *coefficientFlags) planQuery(head studyHead, options queryOptions) (plan queryPlan, err error) {
 	regression := &query.Regression{RecordLimit: options.RecordLimit}
-	if regression.Outcome, regression.FollowUp, err = f.parseOutcome(head.spec); err != nil {
+	if spec := head.spec; spec != nil && len(spec.Classes) == 0 && options.MaxRecordCount > 0 && f.timeColumn == "" && f.intervalEnds == nil {
+		regression.Outcome, err = f.parseLabelRange(spec)
+	} else {
+		regression.Outcome, regression.FollowUp, err = f.parseOutcome(spec)
+	}
+	if err != nil {
 		return plan, err
 	}
 	if regression.Predictors, err = f.listPredictors(head.spec); err != nil {

@@ -34,9 +34,9 @@ const (
 	// as fast, because such a cohort resolves rare outcomes, whose slopes converge slowly.
 	minRareOutcomeSignalLevel = 5
 	// maxQuietLogitNoise is the largest PrivatePlan.computeLogitNoise at which the signal level gives unbiased coefficients.
-	// journal/bugs/private-coefficients-too-extreme.md derives it, and the two gains of computeNoisyLevel.
-	maxQuietLogitNoise                      = 0.05
-	convergenceLevelGain, maxLogitLevelGain = 13, 9
+	// Above it, the level is at most maxLogitLevelGain over the input norm, because noise would saturate the predictions and inflate the coefficients.
+	// journal/bugs/private-coefficients-too-extreme.md derives both.
+	maxQuietLogitNoise, maxLogitLevelGain = 0.05, 9
 	// One in unitsPerActiveUnit hidden units starts with a bias of 1. Those units
 	// reach the intercept of a rare outcome, which the others would imitate with random functions of the inputs.
 	unitsPerActiveUnit = 4
@@ -115,14 +115,6 @@ func (p PrivatePlan) NormalizesResiduals() bool {
 	return p.ComputeMaxInputNorm() > 0 && len(p.Spec.Classes) == 2 && p.Spec.Survival == nil && p.computeLogitNoise() > maxQuietLogitNoise
 }
 
-// computeNoisyLevel replaces the signal level under NormalizesResiduals. Below its minimum, the coefficients do not converge.
-// Above its maximum, the noise in them saturates the predictions, which inflates them.
-func (p PrivatePlan) computeNoisyLevel() float64 {
-	inputNorm := float64(p.ComputeMaxInputNorm())
-	minLevel, maxLevel := convergenceLevelGain*math.Sqrt(p.computeLogitNoise()/inputNorm), maxLogitLevelGain/inputNorm
-	return max(minLevel, min(max(p.computeSignalLevel(), minUnclippedSignalLevel), maxLevel))
-}
-
 // ComputeLearningRate returns the devices' rate.
 func (p PrivatePlan) ComputeLearningRate() float32 {
 	return float32(roundToDigits(p.ClipNorm/p.computeGradientBound()/float64(p.Spec.EpochCount), 2))
@@ -153,10 +145,11 @@ func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
 		tau = 2 * noise
 	}
 	level := p.computeSignalLevel()
-	if p.NormalizesResiduals() {
-		level = p.computeNoisyLevel()
-	} else if p.ComputeMaxInputNorm() > 0 {
+	if p.ComputeMaxInputNorm() > 0 {
 		level = max(level, minUnclippedSignalLevel*min(1, maxFullRateInputCount/float64(1+len(p.Spec.Features))), 2*level-minRareOutcomeSignalLevel)
+	}
+	if p.NormalizesResiduals() {
+		level = min(level, maxLogitLevelGain/float64(p.ComputeMaxInputNorm()))
 	}
 	learningRate := gain * level / 3.5 / math.Sqrt(p.countAveragedRounds())
 	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: 0.5, Tau: roundToDigits(tau, 2), DecayVersions: p.VersionCount, DampsReversals: true}

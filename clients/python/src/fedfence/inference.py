@@ -21,7 +21,7 @@ Declarations = Mapping[str, Declaration] | None
 
 BINARY_CLASS_COUNT = 2
 _RECORD_NORM = 4
-_MAX_RESIDUAL = 2
+_MAX_OUTCOME = 3
 _MIN_LOG_HAZARD, _MAX_LOG_HAZARD = -100, 5
 
 
@@ -217,11 +217,9 @@ class Regression:
     def _compute_derivatives(self, predicted: Vector, rows: Vector) -> _Derivatives:
         outcomes, ones = rows[:, len(self.predictors)], np.ones_like(predicted)
         if not self.outcome.categories:
-            residuals = self.outcome.compute_inputs(outcomes) - predicted
-            limit = _MAX_RESIDUAL if self.max_records else math.inf
-            return _Derivatives(
-                residuals.clip(-limit, limit), ones * (abs(residuals) <= limit), _MAX_RESIDUAL * ones, ones
-            )
+            limit = _MAX_OUTCOME if self.max_records else math.inf
+            residuals = self.outcome.compute_inputs(outcomes).clip(-limit, limit) - predicted
+            return _Derivatives(residuals, ones, _MAX_OUTCOME + abs(predicted), ones)
         if not self.follow_up:
             probabilities = np.exp(-np.logaddexp(0, -predicted))
             variances, max_residuals = probabilities * (1 - probabilities), np.maximum(probabilities, 1 - probabilities)
@@ -246,7 +244,7 @@ class Regression:
         score_bounds += np.maximum(residuals.sum(axis=1), has_intervals) ** 2 * squares
         information_bounds = (variances**2).sum(axis=1) * (1 + squares)
         information_bounds += variance_sums**2 * (squares**2 + fourth_powers) / 2
-        information_bounds += (variance_sums if self.outcome.categories else _MAX_RESIDUAL**2) ** 2
+        information_bounds += (variance_sums if self.outcome.categories else (residuals[:, 0] / _MAX_OUTCOME) ** 2) ** 2
         norms = np.sqrt(self.score_gain**2 * score_bounds + self.information_gain**2 * information_bounds)
         return np.asarray(np.minimum(1, _RECORD_NORM / norms))
 
@@ -259,10 +257,11 @@ class Regression:
         weights = self._compute_weights(inputs, derivatives)
         residuals, variances = weights[:, None] * derivatives.residuals, weights[:, None] * derivatives.variances
         score = self.score_gain * np.concatenate([residuals.sum(axis=0), residuals.sum(axis=1) @ inputs])
+        residual_unit = _MAX_OUTCOME if self.max_records else 1
         information = [
             np.column_stack([variances.sum(axis=0), variances.T @ inputs]).ravel(),
             (inputs.T * variances.sum(axis=1) @ inputs)[np.triu_indices(len(slopes))],
-            [weights @ variances.sum(axis=1) if self.outcome.categories else (residuals**2).sum()],
+            [weights @ variances.sum(axis=1) if self.outcome.categories else ((residuals / residual_unit) ** 2).sum()],
         ]
         values = np.concatenate([[len(rows)], score, self.information_gain * np.concatenate(information)])
         if not self.max_records:
