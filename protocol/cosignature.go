@@ -18,6 +18,9 @@ const (
 	timestampSize        = 8
 	// witnessListLineName names the signature line that holds a signed WitnessList, after a key ID of zero. Other verifiers ignore it.
 	witnessListLineName = "fedfence/witness-replicas/1"
+	// bindingDomain begins the line name and the message of a binding: a replica's signature of a checkpoint together with its WitnessList.
+	// A cosignature/v1 message has no field for the list, and would also count under an earlier one, beside a replaced key.
+	bindingDomain = "fedfence/witness-binding/1"
 )
 
 // Cosigning says which replicas of a witness have cosigned a checkpoint.
@@ -58,14 +61,34 @@ func encodeCosignedMessage(timestamp uint64, text string) []byte {
 	return fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", timestamp, text)
 }
 
-// CosignCheckpoint returns a note with the checkpoint text, and one c2sp.org/tlog-cosignature line by the named replica's key.
+// describeBinding returns the line name and the signed message of a replica's binding of the checkpoint text to l.
+func (l *WitnessList) describeBinding(replicaName, text string) (name string, message []byte) {
+	return bindingDomain + "/" + replicaName, fmt.Appendf(nil, "%s\n%x\n%s", bindingDomain, sha256.Sum256(l.Signed), text)
+}
+
+// CosignCheckpoint returns a note with the checkpoint text, and two lines by the named replica's key: a c2sp.org/tlog-cosignature, and its binding to l.
 func (l *WitnessList) CosignCheckpoint(replicaName string, key ed25519.PrivateKey, text string, now time.Time) string {
 	name, id := l.describeKey(WitnessReplica{Name: replicaName, CosigningKey: key.Public().(ed25519.PublicKey)})
 	timestamp := uint64(now.Unix())
-	return text + "\n" + formatSignatureLine(name, append(bigEndian.AppendUint64(id, timestamp), ed25519.Sign(key, encodeCosignedMessage(timestamp, text))...))
+	bindingName, bindingMessage := l.describeBinding(replicaName, text)
+	return text + "\n" + formatSignatureLine(name, append(bigEndian.AppendUint64(id, timestamp), ed25519.Sign(key, encodeCosignedMessage(timestamp, text))...)) +
+		formatSignatureLine(bindingName, append(make([]byte, keyIDSize), ed25519.Sign(key, bindingMessage)...))
 }
 
-// FindCosignature returns the text of a signed checkpoint, and the valid cosignature line of replica, or "" if it has none.
+// FindBoundCosignature returns the text of a signed checkpoint, and the two lines with which replica counts toward a majority of l, or "".
+func (l *WitnessList) FindBoundCosignature(replica WitnessReplica, signed string) (text, lines string) {
+	text, line := l.FindCosignature(replica, signed)
+	_, signatures := splitNote(signed)
+	name, message := l.describeBinding(replica.Name, text)
+	for _, signature := range signatures[name] {
+		if line != "" && ed25519.Verify(replica.CosigningKey, message, signature[keyIDSize:]) {
+			return text, line + formatSignatureLine(name, signature)
+		}
+	}
+	return text, ""
+}
+
+// FindCosignature returns the text of a signed checkpoint, and the valid cosignature line of replica under any list, or "" if it has none.
 func (l *WitnessList) FindCosignature(replica WitnessReplica, signed string) (text, line string) {
 	text, signatures := splitNote(signed)
 	name, id := l.describeKey(replica)
@@ -95,7 +118,7 @@ func (w *Witness) CheckCosignatures(signed string) Cosigning {
 		return cosigning
 	}
 	for _, replica := range list.Replicas {
-		if _, line := list.FindCosignature(replica, signed); line != "" {
+		if _, lines := list.FindBoundCosignature(replica, signed); lines != "" {
 			cosigning.Replicas = append(cosigning.Replicas, replica.Name)
 		}
 	}

@@ -35,14 +35,16 @@ func signTestList(t *testing.T, rootSeed byte, seeds ...byte) (*Witness, []byte)
 	return &Witness{list.Name, rootKey}, append(ed25519.Sign(root, append([]byte(WitnessListDomain), content...)), content...)
 }
 
-// The expected bytes restate c2sp.org/tlog-cosignature.
+// The expected bytes restate c2sp.org/tlog-cosignature and docs/reference/witness.md.
 func TestCosignatureHasTheBytesOfTheSpecification(t *testing.T) {
 	publicKey, key := newSeededKey(1)
-	signed := (&WitnessList{Name: "clinic.example"}).CosignCheckpoint("r0", key, exampleCheckpoint, time.Unix(1679315147, 0))
+	signed := (&WitnessList{Name: "clinic.example", Signed: []byte("list")}).CosignCheckpoint("r0", key, exampleCheckpoint, time.Unix(1679315147, 0))
 	keyHash := sha256.Sum256(append([]byte("clinic.example/r0\n\x04"), publicKey...))
 	signature := ed25519.Sign(key, []byte("cosignature/v1\ntime 1679315147\n"+exampleCheckpoint))
 	expected := slices.Concat(keyHash[:4], []byte{0, 0, 0, 0, 0x64, 0x18, 0x50, 0xcb}, signature)
-	require.Equal(t, exampleCheckpoint+"\n— clinic.example/r0 "+base64.StdEncoding.EncodeToString(expected)+"\n", signed)
+	binding := append(make([]byte, 4), ed25519.Sign(key, fmt.Appendf(nil, "fedfence/witness-binding/1\n%x\n%s", sha256.Sum256([]byte("list")), exampleCheckpoint))...)
+	require.Equal(t, exampleCheckpoint+"\n— clinic.example/r0 "+base64.StdEncoding.EncodeToString(expected)+
+		"\n— fedfence/witness-binding/1/r0 "+base64.StdEncoding.EncodeToString(binding)+"\n", signed)
 	_, err := note.Open([]byte(signed), note.VerifierList())
 	require.ErrorAs(t, err, new(*note.UnverifiedNoteError), "the note is well-formed")
 }
@@ -60,6 +62,11 @@ func TestOnlyDistinctListedKeysFormAMajority(t *testing.T) {
 		return (&WitnessList{Signed: signed}).FormatLine()
 	}
 	first, second := cosign("r0", 1, exampleCheckpoint), cosign("r1", 2, exampleCheckpoint)
+	// The later list replaces the key of r0.
+	_, signedList = signTestList(t, 9, 4, 2, 3)
+	_, secondKey := newSeededKey(2)
+	laterSecond := strings.TrimPrefix((&WitnessList{Name: list.Name, Signed: signedList}).CosignCheckpoint("r1", secondKey, exampleCheckpoint, time.Now()), exampleCheckpoint+"\n")
+	secondCosignature, secondBinding, _ := strings.Cut(second, "\n")
 	for name, test := range map[string]struct {
 		lines            string
 		expectedReplicas []string
@@ -70,6 +77,10 @@ func TestOnlyDistinctListedKeysFormAMajority(t *testing.T) {
 		"unlisted key":       {first + cosign("r1", 4, exampleCheckpoint) + list.FormatLine(), []string{"r0"}},
 		"other checkpoint":   {first + cosign("r1", 2, strings.Replace(exampleCheckpoint, "63", "64", 1)) + list.FormatLine(), []string{"r0"}},
 		"truncated line":     {first + second[:50] + "\n" + list.FormatLine(), []string{"r0"}},
+		"no binding":         {first + secondCosignature + "\n" + list.FormatLine(), []string{"r0"}},
+		"only a binding":     {first + secondBinding + list.FormatLine(), []string{"r0"}},
+		"earlier list":       {first + laterSecond + list.FormatLine(), []string{"r0"}},
+		"later list":         {first + laterSecond + formatList(9, 4, 2, 3), []string{"r1"}},
 		"no list":            {first + second, []string{}},
 		"other root":         {first + second + formatList(8, 1, 2, 3), []string{}},
 		"repeated key":       {first + cosign("r1", 1, exampleCheckpoint) + formatList(9, 1, 1, 3), []string{}},

@@ -148,10 +148,11 @@ func (r *replica) openCheckpoint(signed string) (audit.Checkpoint, error) {
 // commitBatch halts the replica at a fork or an invalid record.
 func (r *replica) commitBatch(next batch) error {
 	evidence := halt{State: protocol.WitnessHalted, Checkpoint: next.signedCheckpoint, Records: next.leaves}
+	previousClusterID := r.store.replayer.GetClusterID()
 	if invalid, isInvalid := errors.AsType[*audit.PositionError](r.store.replayLeaves(next.leaves)); isInvalid {
 		evidence.Detail, evidence.Cause = fmt.Sprintf("invalid record at position %d", invalid.Position), invalid.Error()
 	} else if r.store.replayer.GetCheckpoint() != next.tree {
-		evidence.Detail = fmt.Sprintf("fork: the ledger has other records than this replica at or before position %d", next.tree.Size)
+		evidence.Detail = describeFork("the ledger", next.tree.Size)
 	}
 	if evidence.Detail != "" {
 		r.haltReplica(evidence)
@@ -160,20 +161,29 @@ func (r *replica) commitBatch(next batch) error {
 	if len(next.leaves) == 0 {
 		return nil
 	}
+	// A commit is final, so a lagging replica must not commit a restore that its peers refuse.
+	if r.store.replayer.GetClusterID() != previousClusterID {
+		if _, err := r.store.log.writeHashes(r.store.head.logEnd, next.leaves); err != nil {
+			return err
+		}
+		if isConsistent, err := r.verifyPeers(next.tree); !isConsistent {
+			return err
+		}
+	}
 	r.store.head.PeerCosignatures = r.getStatus().PeerCosignatures
 	if err := r.store.commitLeaves(next.leaves, next.signedCheckpoint); err != nil {
 		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.committed = next.tree
+	r.committed, r.signedCheckpoint = next.tree, next.signedCheckpoint
 	return nil
 }
 
 // cosignLog admits a starting replica if it can, and cosigns the committed log. While records arrive, their commits store the peers' cosignatures.
 func (r *replica) cosignLog(idleDuration time.Duration) error {
 	head := &r.store.head
-	if err := r.verifyPeers(); err != nil {
+	if isConsistent, err := r.verifyPeers(head.getCheckpoint()); !isConsistent {
 		return err
 	}
 	if !head.IsAdmitted {

@@ -51,7 +51,8 @@ func (r *replica) pollPeer(ctx context.Context, name string) {
 		r.mutex.Lock()
 		peer := r.peers[name]
 		// An answer counts only if the peer had this replica's list, and the list has not replaced the peer since.
-		if peer.wasTried = true; err == nil && list == r.list && slices.Equal(answer.ReplicaList, list.Signed) {
+		// After a resumption, the conflicting tree counts as no answer, so a start needs that of the other peer.
+		if peer.wasTried = true; err == nil && list == r.list && slices.Equal(answer.ReplicaList, list.Signed) && newPeerTree(name, answer) != r.resumedConflict {
 			peer.recordAnswer(list, answer)
 		}
 		r.mutex.Unlock()
@@ -90,7 +91,8 @@ func (r *replica) checkRollback(peerName, signed string) {
 	}
 }
 
-// adoptList stores a later replica list before it returns. It forgets the answers of each peer that the list replaces.
+// adoptList stores a later replica list before it returns. It forgets the answers of each peer that the list replaces,
+// and its own cosignatures, which cosignLog then signs under that list.
 func (r *replica) adoptList(signed []byte) error {
 	if slices.Equal(signed, r.getList().Signed) {
 		return nil
@@ -114,7 +116,7 @@ func (r *replica) adoptList(signed []byte) error {
 			*peer = peerState{}
 		}
 	}
-	r.list = list
+	r.list, r.cosignatures = list, nil
 	r.announceChangeLocked()
 	r.Logger.Info("adopted a replica list", "sequence", list.Sequence)
 	return nil
@@ -142,8 +144,8 @@ func (r *replica) awaitFirstAnswers(ctx context.Context) error {
 	}
 }
 
-// verifyPeers compares each unverified tree that the log has reached, and halts the replica at a difference.
-func (r *replica) verifyPeers() error {
+// verifyPeers compares each unverified tree with replayed, the replayer's tree, whose hashes the log must have. It halts the replica at a conflict.
+func (r *replica) verifyPeers(replayed audit.Checkpoint) (isConsistent bool, err error) {
 	for name, peer := range r.peers {
 		r.mutex.Lock()
 		answer := peer.unverified
@@ -151,17 +153,36 @@ func (r *replica) verifyPeers() error {
 		if answer == nil {
 			continue
 		}
-		isIncluded, err := r.compareTree(audit.Checkpoint{Size: answer.TreeSize, Root: answer.Root}, name, answer.Cosigned)
-		if err != nil {
-			return err
+		evidence := halt{State: protocol.WitnessHalted, Checkpoint: answer.SignedCheckpoint, Peer: newPeerTree(name, answer)}
+		switch {
+		case answer.TreeSize <= replayed.Size:
+			if root, err := r.store.log.getRoot(answer.TreeSize, replayed); err != nil {
+				return false, err
+			} else if root != answer.Root {
+				evidence.Detail = describeFork(name, answer.TreeSize)
+			}
+		case r.store.replayer.GetClusterID() == r.pinned.ID && r.isSignedBeforeRestore(answer.SignedCheckpoint):
+			evidence.Detail = fmt.Sprintf("fork: %s has %d records of an earlier cluster, and the restore of the pinned cluster lacks some", name, answer.TreeSize)
+		default:
+			continue
+		}
+		if evidence.Detail != "" {
+			r.haltReplica(evidence)
+			return false, nil
 		}
 		r.mutex.Lock()
-		if isIncluded && peer.unverified == answer {
+		if peer.unverified == answer {
 			peer.unverified, peer.isVerified = nil, true
 		}
 		r.mutex.Unlock()
 	}
-	return nil
+	return true, nil
+}
+
+// isSignedBeforeRestore reports whether a checkpoint is of a predecessor of the pinned cluster. Its tree then lacks the record of that cluster's restore.
+func (r *replica) isSignedBeforeRestore(signedCheckpoint string) bool {
+	origin, _, _ := strings.Cut(signedCheckpoint, "\n")
+	return slices.ContainsFunc(r.pinned.PreviousIDs, func(id protocol.ClusterID) bool { return protocol.FormatOrigin(id) == origin })
 }
 
 func (r *replica) listPeerCosignaturesLocked() map[string]string {

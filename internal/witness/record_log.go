@@ -35,7 +35,16 @@ func (e logEnd) getCheckpoint() audit.Checkpoint { return audit.Checkpoint{Size:
 // hashes are synced only for a snapshot, because a start computes those after it again.
 //
 // One goroutine appends. Any may read the hashes of records whose append has returned.
-type recordLog struct{ records, hashes *os.File }
+type recordLog struct{ records, hashes logFile }
+
+// logFile is an *os.File, which a test can make block.
+type logFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Stat() (os.FileInfo, error)
+	Sync() error
+}
 
 func openRecordLog(replicaDirectory string) (*recordLog, error) {
 	records, recordsErr := durable.OpenFile(getDataPath(replicaDirectory, recordsFileName), os.O_RDWR|os.O_CREATE, fileMode)

@@ -5,6 +5,7 @@
 // Any two majorities share a replica, so all checkpoints with a majority of cosignatures are one history,
 // without consensus. A replica that may have forgotten part of its log therefore never signs again:
 // it gets a new key, and its successor first replays through the checkpoints of both peers.
+// Each cosignature is bound to the signer's replica list, so the replaced key forms no majority with the peers' later ones.
 //
 // The replicas exchange their checkpoints only to detect a fork or a rollback, and to admit a new key.
 package witness
@@ -47,7 +48,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// cosignature is a note with one checkpoint and this replica's line.
+// cosignature is a note with one checkpoint and this replica's lines.
 type cosignature struct {
 	size uint64
 	note string
@@ -68,9 +69,12 @@ type replica struct {
 	list  *protocol.WitnessList
 	// state begins as WitnessStarting. One that satisfies isStoppedLocked is final for the process.
 	state, detail string
-	// committed is the tree of the durable log.
-	committed audit.Checkpoint
-	// cosignatures are the latest, in ascending size.
+	// committed is the tree of the durable log, and signedCheckpoint is the ledger's note for it.
+	committed        audit.Checkpoint
+	signedCheckpoint string
+	// resumedConflict is the peer's tree whose halt the administrator has last ended.
+	resumedConflict peerTree
+	// cosignatures are the latest under list, in ascending size.
 	cosignatures []cosignature
 	peers        map[string]*peerState
 	// changed is closed and replaced when the state or cosignatures change.
@@ -188,13 +192,13 @@ func (r *replica) loadState(ctx context.Context) error {
 		return err
 	}
 	r.mutex.Lock()
-	r.committed = r.store.head.getCheckpoint()
+	r.committed, r.signedCheckpoint = r.store.head.getCheckpoint(), r.store.head.SignedCheckpoint
 	for name, peer := range r.peers {
 		peer.cosigned = r.store.head.PeerCosignatures[name]
 	}
 	r.mutex.Unlock()
 	r.checkOwnKey()
-	return r.loadHalt()
+	return errors.Join(r.loadHalt(), r.loadResumedConflict())
 }
 
 // checkOwnKey stops a replica whose key the list has dropped.

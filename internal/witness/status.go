@@ -38,6 +38,8 @@ type Status struct {
 	// TreeSize and Root describe its durable log.
 	TreeSize uint64    `json:"tree_size"`
 	Root     tlog.Hash `json:"root"`
+	// SignedCheckpoint is the ledger's note for that tree.
+	SignedCheckpoint string `json:"signed_checkpoint"`
 	// Cosigned is its latest cosigned checkpoint, and PeerCosignatures has those of its peers.
 	Cosigned         string            `json:"cosigned"`
 	PeerCosignatures map[string]string `json:"peer_cosignatures"`
@@ -50,7 +52,7 @@ func (r *replica) getStatus() Status {
 	defer r.mutex.Unlock()
 	status := Status{
 		Name: r.Replica, State: r.state, Detail: r.detail, TreeSize: r.committed.Size, Root: r.committed.Root,
-		PeerCosignatures: r.listPeerCosignaturesLocked(), ReplicaList: r.list.Signed,
+		SignedCheckpoint: r.signedCheckpoint, PeerCosignatures: r.listPeerCosignaturesLocked(), ReplicaList: r.list.Signed,
 	}
 	if len(r.cosignatures) > 0 {
 		status.Cosigned = r.cosignatures[len(r.cosignatures)-1].note

@@ -30,6 +30,8 @@ An idle ledger's head is signed by all.
 **The replica list travels in the receipt,** as a signature line that other verifiers ignore. A client pins only the root key, and a replaced replica needs no new cluster file.
 The exchange's root names the witness in a statement, but a client keeps the witness of its own file, because the operator is the party that it distrusts.
 
+**Each cosignature is bound to its list** by a second signature, because [any list that the root has signed is accepted](../bugs/replaced-witness-key-still-counts.md).
+
 **The portal's server verifies.** A position in the audit would have been cheaper, but is the operator's word. The server is as trusted as the script that it serves,
 and it shares the Go client's code. The page fetches a receipt only for a revocation that it shows.
 The first version returned only a boolean, so an audit could have presented the patient's cosigned grant as a revocation. The page now compares the record's time and revoked studies.

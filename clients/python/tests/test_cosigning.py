@@ -44,6 +44,8 @@ def test_only_a_majority_of_valid_cosignatures_confirms_a_revocation(witnessed_c
     repeated = receipt_file.replace(lines[0], lines[2]).replace(lines[1], lines[2].replace("witness-2", "witness-1"))
     assert check_receipt(repeated).replicas == ("witness-2",)
     assert not check_receipt(repeated).is_cosigned
+    binding = next(line for line in receipt_file.splitlines(keepends=True) if "binding/1/witness-0" in line)
+    assert check_receipt(receipt_file.replace(binding, "")).replicas == ("witness-1", "witness-2")
     other_witness = arguments["witness"] | {"root_key": base64.b64encode(bytes(range(32))).decode()}
     assert check_receipt(witness=other_witness).replicas == ()
     for changes, message in [

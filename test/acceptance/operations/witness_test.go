@@ -128,12 +128,6 @@ func TestReceiptsShowWhetherTheWitnessHasCosigned(t *testing.T) {
 	servers := e.Description.ListServers().Ledgers
 	for _, server := range servers {
 		e.WaitUntil(server.Name+" has a majority", func() bool { return e.getCosigning(p, confirmedPosition, client.OnlyAt(server.Name)).IsCosigned })
-		e.WaitUntil(server.Name+" has saved it", func() bool {
-			data, _ := os.ReadFile(filepath.Join(e.GetDataDirectory(server.Name), "cosigned-checkpoint.json"))
-			var savedSize uint64
-			_, _ = fmt.Sscanf(string(data), `{"size":%d`, &savedSize)
-			return savedSize >= confirmedPosition
-		})
 	}
 	output, cosigning := verifyReceipt(confirmedPosition)
 	require.Contains(t, output, "  confirmed by witness.localhost")

@@ -13,6 +13,7 @@ from fedfence.errors import InvalidDataError, report_malformed
 
 _PROOF_HEADER = "c2sp.org/tlog-proof@v1"
 _LIST_NAME = "fedfence/witness-replicas/1"
+_BINDING_DOMAIN = "fedfence/witness-binding/1"
 _MAJORITY = 2
 _KEY_ID_SIZE, _TIMESTAMP_SIZE, _SIGNATURE_SIZE, _ID_SIZE = 4, 8, 64, 16
 # Field numbers in fedfence.v1.Command. Field 1 of each is a signed payload, or a patient ID.
@@ -97,17 +98,23 @@ def _is_valid(public_key: bytes, signature: bytes, message: bytes) -> bool:
 
 
 def _list_cosigners(witness: JsonObject, checkpoint: str, signatures: dict[str, bytes]) -> tuple[str, ...]:
-    """Ignore each line that is not a valid c2sp.org/tlog-cosignature of a replica that the root key lists."""
+    """Return the listed replicas with a valid c2sp.org/tlog-cosignature, and a valid binding to that list."""
     signed_list = signatures.get(_LIST_NAME, b"")[_KEY_ID_SIZE:]
     signature, content = signed_list[:_SIGNATURE_SIZE], signed_list[_SIGNATURE_SIZE:]
     if not _is_valid(decode_base64(witness["root_key"]), signature, f"{_LIST_NAME} ".encode() + content):
         return ()
+    binding_message = f"{_BINDING_DOMAIN}\n{hashlib.sha256(signed_list).hexdigest()}\n{checkpoint}".encode()
     names_by_key = {}
     for replica in json.loads(content)["replicas"]:
         key, key_name = decode_base64(replica["cosigning_key"]), f"{witness['name']}/{replica['name']}"
         key_id, line = hashlib.sha256(key_name.encode() + b"\n\4" + key).digest(), signatures.get(key_name, b"")
         timestamp = int.from_bytes(line[_KEY_ID_SIZE : _KEY_ID_SIZE + _TIMESTAMP_SIZE], "big")
         message = f"cosignature/v1\ntime {timestamp}\n{checkpoint}".encode()
-        if line.startswith(key_id[:_KEY_ID_SIZE]) and _is_valid(key, line[_KEY_ID_SIZE + _TIMESTAMP_SIZE :], message):
+        binding = signatures.get(f"{_BINDING_DOMAIN}/{replica['name']}", b"")[_KEY_ID_SIZE:]
+        if (
+            line.startswith(key_id[:_KEY_ID_SIZE])
+            and _is_valid(key, line[_KEY_ID_SIZE + _TIMESTAMP_SIZE :], message)
+            and _is_valid(key, binding, binding_message)
+        ):
             names_by_key[key] = replica["name"]
     return tuple(names_by_key.values())

@@ -27,13 +27,12 @@ const (
 	maxPendingCount = 4096
 	// silenceTimeout spans several reports, which are at most a second apart.
 	silenceTimeout = 5 * time.Second
-	saveInterval   = time.Second
 )
 
 // Checkpoint is one that a majority has cosigned. Size is 0 if there is none.
 type Checkpoint struct {
 	Size uint64 `json:"size"`
-	// Text is the cosigned text, and Lines are the cosignature lines and the line of the replica list.
+	// Text is the cosigned text, and Lines are the replicas' lines and the line of the replica list.
 	Text  string `json:"text"`
 	Lines string `json:"lines"`
 }
@@ -61,7 +60,6 @@ type Collector struct {
 	// reportMutex serializes reports, and guards the fields up to mutex. No receipt waits for it.
 	reportMutex sync.Mutex
 	saved       Checkpoint
-	saveTime    time.Time
 
 	// mutex guards the remaining fields against readers. Only a holder of reportMutex changes them.
 	mutex    sync.Mutex
@@ -107,7 +105,7 @@ func (c *Collector) GetStatus() *fedfencev1.GetWitnessStatusResponse {
 	return response
 }
 
-// adoptList drops the pending cosignatures of each key that a later list replaces.
+// adoptList drops the pending cosignatures, which are bound to the earlier list.
 func (c *Collector) adoptList(witness *protocol.Witness, signed []byte) error {
 	isSameWitness := c.list != nil && c.witness.RootKey.Equal(witness.RootKey)
 	if isSameWitness && slices.Equal(signed, c.list.Signed) {
@@ -120,8 +118,9 @@ func (c *Collector) adoptList(witness *protocol.Witness, signed []byte) error {
 	replicas := make(map[string]*replicaState)
 	for _, replica := range list.Replicas {
 		key := string(replica.CosigningKey)
-		if replicas[key] = c.replicas[key]; replicas[key] == nil {
-			replicas[key] = &replicaState{linesBySize: make(map[uint64]string)}
+		replicas[key] = &replicaState{linesBySize: make(map[uint64]string)}
+		if previous := c.replicas[key]; previous != nil {
+			replicas[key].status, replicas[key].reportTime = previous.status, previous.reportTime
 		}
 	}
 	c.mutex.Lock()
@@ -135,7 +134,7 @@ func (c *Collector) adoptList(witness *protocol.Witness, signed []byte) error {
 // ErrInvalidReport wraps each error of AddReport that is not one of tree.
 var ErrInvalidReport = errors.New("invalid report")
 
-// AddReport returns ReportWitnessResponse.known_size. It ignores a cosignature of another tree or of a replaced key.
+// AddReport returns ReportWitnessResponse.known_size. It ignores a cosignature of another tree or under another list.
 func (c *Collector) AddReport(witness *protocol.Witness, report *fedfencev1.ReportWitnessRequest, tree Tree) (knownSize uint64, err error) {
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()
@@ -148,7 +147,7 @@ func (c *Collector) AddReport(witness *protocol.Witness, report *fedfencev1.Repo
 	}
 	state := c.replicas[string(replica.CosigningKey)]
 	for _, signed := range slices.Backward(report.GetCosignedCheckpoints()) {
-		text, line := c.list.FindCosignature(replica, signed)
+		text, line := c.list.FindBoundCosignature(replica, signed)
 		_, size, _, isCheckpoint := protocol.ParseCheckpoint(text)
 		if line == "" || !isCheckpoint || size > tree.Size {
 			continue
@@ -166,7 +165,7 @@ func (c *Collector) AddReport(witness *protocol.Witness, report *fedfencev1.Repo
 	c.mutex.Lock()
 	state.status, state.reportTime = report.GetStatus(), time.Now()
 	c.mutex.Unlock()
-	c.saveCheckpoint()
+	c.saveCheckpoint(c.cosigned)
 	return state.knownSize, nil
 }
 
@@ -190,20 +189,23 @@ func (c *Collector) addLine(state *replicaState, size uint64, text, line string)
 	for _, other := range c.replicas {
 		maps.DeleteFunc(other.linesBySize, func(pendingSize uint64, _ string) bool { return pendingSize < size })
 	}
+	// No receipt shows a confirmation before the file has it.
+	cosigned := Checkpoint{size, text, strings.Join(lines, "") + c.list.FormatLine()}
+	c.saveCheckpoint(cosigned)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.cosigned = Checkpoint{size, text, strings.Join(lines, "") + c.list.FormatLine()}
+	c.cosigned = cosigned
 	return true
 }
 
 // saveCheckpoint does not fsync, which would compete with the Raft log. After a failure the next report tries again.
-func (c *Collector) saveCheckpoint() {
-	if c.saved == c.cosigned || time.Since(c.saveTime) < saveInterval {
+func (c *Collector) saveCheckpoint(cosigned Checkpoint) {
+	if c.saved == cosigned {
 		return
 	}
-	data, _ := json.Marshal(c.cosigned) // It has only numbers and strings.
+	data, _ := json.Marshal(cosigned) // It has only numbers and strings.
 	durable.PrepareFile(c.path+".next", 0o600)
-	if c.saveTime = time.Now(); os.WriteFile(c.path+".next", data, 0o600) == nil && os.Rename(c.path+".next", c.path) == nil {
-		c.saved = c.cosigned
+	if os.WriteFile(c.path+".next", data, 0o600) == nil && os.Rename(c.path+".next", c.path) == nil {
+		c.saved = cosigned
 	}
 }

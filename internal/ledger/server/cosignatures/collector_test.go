@@ -33,7 +33,8 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 		list.Signed = append(ed25519.Sign(root, append([]byte(protocol.WitnessListDomain), content...)), content...)
 		return list
 	}
-	collector, list, branch := OpenCollector(filepath.Join(t.TempDir(), "file")), signList(1, 0, 1, 2), byte(0)
+	path := filepath.Join(t.TempDir(), "file")
+	collector, list, branch := OpenCollector(path), signList(1, 0, 1, 2), byte(0)
 	tree := Tree{Origin: "ledger", Size: 100, GetTreeHash: func(size uint64) (tlog.Hash, error) { return tlog.Hash{byte(size)}, nil }}
 	sendReport := func(name string, seed byte, sizes ...uint64) (knownSize uint64) {
 		report := &fedfencev1.ReportWitnessRequest{Status: &fedfencev1.WitnessReplicaStatus{Name: name}, ReplicaList: list.Signed}
@@ -49,6 +50,7 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 		t.Helper()
 		cosigned := collector.GetCheckpoint()
 		require.Equal(t, expectedSize, cosigned.Size)
+		require.Equal(t, cosigned, OpenCollector(path).GetCheckpoint(), "a restart withdraws no confirmation")
 		require.ElementsMatch(t, expectedReplicas, witness.CheckCosignatures(cosigned.Text+"\n"+cosigned.Lines).Replicas)
 	}
 
@@ -66,14 +68,26 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 	requireCosigned(10, "0", "1", "2")
 
 	// The later list drops the key that has cosigned 12, also for a sender of the earlier list.
-	earlierList := list
-	branch, list = 0, signList(2, 0, 3, 2)
+	earlierList, laterList := list, signList(2, 0, 3, 2)
+	branch, list = 0, laterList
 	sendReport("0", 0, 12)
 	list = earlierList
 	sendReport("1", 1, 12)
 	requireCosigned(10, "0", "1", "2")
+	require.Zero(t, sendReport("2", 2, 12), "a cosignature under the earlier list must be sent again")
+	requireCosigned(10, "0", "1", "2")
+	list = laterList
 	sendReport("1", 3, 12)
 	requireCosigned(12, "0", "1")
+
+	// A pending cosignature of a retained key does not count under the next list.
+	sendReport("0", 0, 13)
+	list = signList(3, 0, 3, 4)
+	sendReport("1", 3, 13)
+	requireCosigned(12, "0", "1")
+	require.Zero(t, sendReport("0", 0))
+	sendReport("0", 0, 13)
+	requireCosigned(13, "0", "1")
 
 	_, err := collector.AddReport(witness, &fedfencev1.ReportWitnessRequest{ReplicaList: list.Signed[1:]}, tree)
 	require.ErrorIs(t, err, ErrInvalidReport)
