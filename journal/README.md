@@ -211,3 +211,11 @@ The authors, testers and reviewers are models.
 - [fifth-review](measurements/fifth-review.md): Whether the benchmark can fail.
 - [fault-test-review](measurements/fault-test-review.md): Changes of tests since 1f132b5.
 - [remaining-faults](measurements/remaining-faults.md): Five known faults, and the device side.
+- [reference-samples-and-graphs](measurements/reference-samples-and-graphs.md): Samples against pandas, graphs against PyTorch, and exports against onnxruntime.
+- [reference-inference](measurements/reference-inference.md): Intervals and survival against statsmodels and lifelines, and attempts to learn eligibility.
+- [witness-review](measurements/witness-review.md): The witness, and a recorded load with faults.
+- [answer-leads](measurements/answer-leads.md): Histograms on devices, F16 downloads, clamping and momentum.
+- [device-leads](measurements/device-leads.md): Suspicions about devices, and the result of each.
+- [operator-leads](measurements/operator-leads.md): Seven suspicions about the operator's commands, and the result of each.
+- [server-dependencies](measurements/server-dependencies.md): Each file, log and service of an aggregator, portal, dashboard and witness, made slow, full, damaged and absent.
+- [replica-dependencies](measurements/replica-dependencies.md): The same for each file of a replica.
