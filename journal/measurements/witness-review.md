@@ -11,6 +11,20 @@ Other jobs kept the machine's load between 50 and 260 on 32 cores, so the times 
 | A replica that was down follows a restore that lacks cosigned records. After the documented second restore, `pin` and `resume`, all three halt, until that one is replaced. | `verifyPeers` takes a halted peer's tree for a fork after every `resume`. | 3 of 3 | If none was down, all three cosign. |
 | The witness stops within a second of a confirmation. A later restart of the ledger withdraws that confirmation, until the witness returns. | `saveCheckpoint` skips a save within 1 s of the last, and only a report calls it again. | 3 of 3 | If the witness runs 3 s longer, it stays confirmed. |
 
+### After the fixes
+
+The developer, also a model, ran the same scripts once before the fixes, and three times with them. Each control passed. No independent tester has tried the fixes yet.
+
+| Bug | Before | After |
+| --- | --- | --- |
+| [A replaced key](../bugs/replaced-witness-key-still-counts.md). The script now copies both lines of each replica. | Two histories are confirmed. | One is confirmed. |
+| [A lagging replica](../bugs/lagging-witness-halts-after-second-restore.md) | All three halt. | All three cosign after the documented steps. |
+| [A restart](../bugs/restart-withdraws-confirmation.md) | Unconfirmed at all three ledger replicas | Confirmed at all three |
+
+- After a halt that a peer caused, `verify --since` now reads the checkpoint in `halt.json`.
+- A ledger and a witness from before the fixes started with their data. An earlier revocation was unconfirmed until the upgraded witness had reported, and then had three cosignatures.
+- `promisecheck local --ledgers 3 --faults witness` had no violation in one run.
+
 ## Leads from other witnesses
 
 | Lead | Tried | Result |
