@@ -1,6 +1,6 @@
 # Default private training overstates an odds ratio in a cohort of 150
 
-- **Status:** fixed for a binary linear classifier with a common outcome. Open for rare outcomes and correlated features in a small cohort, and for an MLP.
+- **Status:** fixed for a binary linear classifier with a common outcome. Open for rare outcomes and many features in a small cohort, and for an MLP.
 - **Found by:** An independent tester, a model.
 - **Symptom:** Five studies gave 5.1 to 6.0 for a pooled odds ratio of 3.4. With the same noise and `learning_rate: 0.012`, the tester's control was within 25%.
 - **Cause:** Below a cohort of about 330, `PrivatePlan.computeGradientBound` lowers the bound to save noise. Clipping then discounts the records that the model predicts badly.
@@ -15,37 +15,32 @@
 
 - **Cause:** The server's rate was too low to converge in a small cohort. In one of 500, it let the noise saturate the predictions, which inflates the slopes.
   The earlier measurements of 0.3 to 1.3 came from `offlineStudy`, which omitted the rate's decay. It now has it.
-- **Fix:** Let `u` be the noise of a version's mean, times the number of inputs `k`, over the root of the version count. Above 0.05, `computeNoisyLevel` is at most `9 / sqrt(k)`, but at least `13 * sqrt(u / sqrt(k))`.
-  Both gains are fitted to the rates at which a floating-point copy of the arithmetic gave ratios of 1.1 and 0.95.
+- **Fix:** Let `u` be the noise of a version's mean, times the number of inputs `k`, over the root of the version count. Above 0.05, the signal level is at most `9 / sqrt(k)`.
   Devices then also divide each row's weight by its higher predicted probability. That does not depend on the label, and fills the clip norm. In the copy, it lowered the excess loss at equal slopes by about 30%.
-- **Test:** `TestPrivateCoefficientsOfManyFeaturesAreUnbiasedInASmallCohort`, which gives 0.48 without the fix.
-- **Cost:** Unbiased slopes keep their noise. Below about 8 patients per feature, the loss rises, and was already above that of a constant prediction, whose excess is about 0.14.
+- **Failed attempt:** A minimum level of `13 * sqrt(u / sqrt(k))` gave slopes near 1 for independent features in the smallest cohorts. But it inflated those of correlated features, and up to tripled the excess loss of both. It was removed.
+- **Test:** `TestPrivateCoefficientsOfManyFeaturesAreUnbiasedInASmallCohort`.
 
-Each cell is the mean of 32 offline studies with the default budget, 35 versions, a balanced outcome and independent normal features.
-It has the slope relative to the true one, the excess log loss, and the cosine between the trained and the true coefficients.
+Each cell is the mean of 30 runs of `study simulate` with the default budget and normal features, in settings and on seeds that did not guide the choice.
+It has the slope relative to the true one, and the excess log loss. The intercept is 0 for independent features, and -0.7 for correlated ones.
 
-| Features | Patients | Before | Now |
-| --- | --- | --- | --- |
-| 5 | 60 | 0.80, 0.085, 0.79 | 1.00, 0.075, 0.86 |
-| 5 | 150 | 0.97, 0.035, 0.93 | 1.06, 0.031, 0.94 |
-| 8 | 60 | 0.50, 0.130, 0.60 | 0.94, 0.170, 0.69 |
-| 8 | 100 | 0.67, 0.078, 0.77 | 1.02, 0.083, 0.84 |
-| 8 | 150 | 0.86, 0.048, 0.87 | 1.10, 0.050, 0.90 |
-| 8 | 250 | 0.99, 0.041, 0.91 | The same |
-| 16 | 60 | 0.29, 0.176, 0.37 | 0.93, 0.445, 0.46 |
-| 16 | 100 | 0.51, 0.152, 0.54 | 0.99, 0.214, 0.65 |
-| 16 | 150 | 0.78, 0.118, 0.70 | 1.04, 0.111, 0.79 |
-| 16 | 250 | 1.04, 0.080, 0.83 | 1.08, 0.062, 0.87 |
-| 16 | 500 | 1.20, 0.039, 0.93 | The same |
-| 32 | 60 | 0.22, 0.296, 0.20 | 0.84, 1.153, 0.24 |
-| 32 | 150 | 0.65, 0.295, 0.44 | 1.04, 0.385, 0.52 |
-| 32 | 500 | 1.19, 0.111, 0.81 | 1.04, 0.059, 0.87 |
+| Correlation | Features | Patients | Before | With the minimum level | Now |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 6 | 80 | 0.70, 0.079 | 0.90, 0.079 | 0.83, 0.071 |
+| 0 | 12 | 80 | 0.48, 0.118 | 0.95, 0.209 | 0.59, 0.101 |
+| 0 | 12 | 200 | 0.96, 0.066 | 1.07, 0.063 | 1.07, 0.063 |
+| 0 | 24 | 100 | 0.52, 0.249 | 1.02, 0.501 | 0.64, 0.233 |
+| 0 | 24 | 400 | 1.19, 0.107 | 1.06, 0.064 | 1.06, 0.064 |
+| 0.5 | 6 | 80 | 1.02, 0.050 | 1.13, 0.060 | 1.08, 0.051 |
+| 0.5 | 12 | 80 | 1.02, 0.067 | 1.44, 0.162 | 1.08, 0.064 |
+| 0.5 | 12 | 200 | 1.05, 0.057 | 1.11, 0.054 | 1.11, 0.054 |
+| 0.5 | 24 | 100 | 1.21, 0.154 | 1.86, 0.357 | 1.31, 0.148 |
+| 0.5 | 24 | 400 | 1.30, 0.116 | 1.20, 0.058 | 1.20, 0.058 |
 
 ## What remains
 
 No rate suits all data, because the speed of convergence depends on the outcome's frequency and the features' correlation, which the plan does not know.
 
 - With an intercept of -3.5, 8 features and 250 patients, the slopes are 0.5 times the true ones. `TestKnownBugPrivateCoefficientsOfARareOutcomeAreTooSmallInASmallCohort` is the expected failure.
-- With a correlation of 0.3 between all features, the fix made the slopes more extreme in the smallest cohorts. In the copy, with gains 2 to 6% higher, 8 features and 60 patients gave 1.3 instead of 0.9,
-  16 features 1.75 instead of 0.8, and 32 features 2.7 instead of 1.0. The pooled fit has a bias of its own there, which was not measured.
+- Below about 10 patients per independent feature, the slopes are too small: 0.4 times the true ones for 16 features and 60 patients. `TestKnownBugPrivateCoefficientsOfManyIndependentFeaturesAreTooSmallInASmallCohort` is the expected failure.
+- With 16 or more correlated features, they are up to 1.3 times the true ones. The pooled fit has a bias of its own there, which was not measured.
 - More than two classes and survival models keep the earlier rate, and an MLP is still clipped.

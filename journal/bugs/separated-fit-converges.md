@@ -1,10 +1,12 @@
 # A separated fit has converged, with a finite interval
 
-- **Status:** fixed, if the contributors are constant
+- **Status:** fixed, with the exceptions below
 - **Found by:** An independent tester, a model.
 - **Symptom:** A category of 15 patients without an event had a log odds ratio of -8.4 ± 27, although no finite estimate exists.
 - **Cause:** `hasConverged` measured the step only in standard errors, which diverge.
 - **Fix:** A standardized step above 0.1 needs another round. If the small decrement then falls only by a constant factor, the fit is separated: the diverging coefficients get a dash, and a note says why.
-- **Test:** `TestSeparatedCoefficientsHaveNoEstimate`.
+  Changing contributors keep the decrement up. There, a coefficient is separated if a long step remains and its sandwich variance is below a fifth of the model's.
+  With privacy, see [strong categories](strong-category-narrows-private-interval.md).
+- **Test:** `TestSeparatedCoefficientsHaveNoEstimate` and `TestSeparationIsFoundIfTheContributorsDifferBetweenRounds`.
 - **Cost:** A fit with a wide standard error can take one more round.
-- **Remains:** With changing contributors, the fit can stop before it shows separation, with a very wide interval. A large table that is wholly separated stays "NOT converged".
+- **Remains:** At a dropout of 30%, 2 of 30 simulated fits still stopped with a finite interval, and at 5% none. A large table that is wholly separated stays "NOT converged", and that note names separation.

@@ -3,6 +3,8 @@
 The tester is a model, and used the unchanged program of `85f26b99`. "Cluster" means `fedfence up` with `fleet` or `device run`, as separate processes. All else is `study simulate`.
 The references are statsmodels 0.15.0, lifelines 0.30.3, and the parameters that generated the data. Other work loaded the machine, with load averages of up to 141.
 
+[After the fixes](#after-the-fixes) has the new results.
+
 ## Failures
 
 | Case | Result | Control |
@@ -90,3 +92,51 @@ Besides the failure above, on the cluster with a criterion and a `min_contributo
 - Twelve studies differed only in one patient's eligibility, and all their rounds aborted. They ran training, `evaluate --by`, or a refused model. `study show --json` differed only in names, IDs, times and positions, and the positions advanced equally.
 
 Not tested: statistical attacks on abort times or published subgroups, queries of your own model, and the Python and phone libraries.
+
+## After the fixes
+
+The model that wrote the second round of fixes measured these, so they are no independent test.
+
+| Failure or lead | Result on the cluster, with the tester's scripts and controls |
+| --- | --- |
+| [A wide range](../bugs/wide-range-narrows-private-interval.md) | A dash and a note. Both controls cover the truth. |
+| [Clustering](../bugs/incomplete-devices-hide-clustering.md) | Clustered in 3 of 3, with the control's standard errors |
+| [Changing contributors](../bugs/fit-never-converges-with-dropout.md) | Converged in 6 of 6 |
+| [A skewed outcome](../bugs/skewed-outcome-biases-linear-fit.md) | 1.62 and 1.55, with a standard error of 0.29, where statsmodels has 1.64 and 1.63 |
+| Lead 2, [separation](../bugs/separated-fit-converges.md) | A dash in 3 of 3 |
+| [The default model at 0.5%](../bugs/rare-outcome-slope-too-small.md) | Open: 90 of 100 simulated studies are within the target. |
+
+Leads 1 and 3 to 6 were not run again.
+
+Each setting below has 100 seeds of `study simulate` that did not guide a fix. A cell has the covering and the printed intervals of converged fits.
+"First fix" is `c430af69`, which only withheld a narrow column or widened it by a fixed amount. The half step for changing contributors came later, and does not apply with privacy.
+
+| Setting | Patients | First fix | Now |
+| --- | --- | --- | --- |
+| Age, and creatinine in [0, 15] | 3,000; 150 | 91 of 97; 1 of 6 | 96 of 96; **1 of 2** |
+| Those correlated by 0.6, in [0, 10] | 4,000 | 21 of 97 | 95 of 95 |
+| The same in [0, 6], with all defaults | 400 | 100 of 102 | 101 of 102 |
+| Three narrow columns. Only 4 fits converged. | 6,000 | 7 of 8 | 6 of 6 |
+| A centered column in five times its range | 5,000 | 183 of 183 | 178 of 178 |
+| Linear, a standard normal column in [-4, 15] | 4,000 | 40 of 63 | 85 of 85 |
+| Hazards, one in [-4, 10]. Only 7 fits converged. | 5,000 | 9 of 14 | **7 of 14** |
+| A gamma-distributed length of stay | 8,000 | 6 of 100 | 98 of 100 |
+| The treatment's effect on a lognormal cost, in 40 seeds | 20,000 | 1 of 40 | 38 of 40 |
+| A category with a log odds ratio of -3.5 | 8,000 | 94 of 99 | 23 of 26 |
+| One with -5 | 5,000 | 61 of 96 | **1 of 3** |
+
+The bold cells are selected by noise: it lets a few fits pass a test that most fail, and the same noise moves their estimates. At most 3.5% of all coefficients then had a wrong interval.
+With `--rounds 4`, all of 60 such hazard fits converged, and covered 112 of 120.
+
+The settings that had held, on those new seeds:
+
+| Setting | Patients | Coverage |
+| --- | --- | --- |
+| Logistic; with the start from an MLP; with four equal records | 2,000 | 96.0%, 96.0%, 96.0% |
+| Logistic; linear. Most are dashes. | 300 | 100%, 100% |
+| Correlations of 0.8; lognormal predictors; categories of 2% and 10% | 3,000 | 96.5%, 96.5%, 99.0%, 98.0% |
+| No standardization, and ranges five times too wide; values near one end | 3,000 | 100% of the fifth that is printed; only dashes |
+| Linear, with normal, small and lognormal errors | 3,000 | 95.4%, 97.0%, 96.2% |
+| Hazard ratios; with censoring within intervals; with rare events | 3,000 | 94.3%, 96.1%, 96.3% |
+
+`TestIntervalsCoverTheTruth` has 94.7 to 97.7% for coefficients. Its mean margin for common hazards of 2,000 patients is 0.38, where it was 0.30.

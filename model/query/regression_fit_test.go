@@ -253,3 +253,25 @@ func TestSeparationIsFoundIfTheContributorsDifferBetweenRounds(t *testing.T) {
 		}
 	}
 }
+
+// A cohort of half the patients alternates between the same two halves. Their optima are rarely too far apart for one step from between them.
+func TestFitConvergesIfTwoCohortsAlternate(t *testing.T) {
+	var convergedCount int
+	for seed := range uint64(40) {
+		devices := drawDevices(rand.New(rand.NewPCG(seed, 11)), 800)
+		cohort, other := devices[:400], devices[400:]
+		fit := runExactFit(t, len(trueSlopes), func() [][][]float64 {
+			cohort, other = other, cohort
+			return cohort
+		})
+		if require.False(t, fit.IsSeparated, seed); !fit.HasConverged {
+			continue
+		}
+		convergedCount++
+		for i, pooled := range fitAllDevices(t, len(trueSlopes), cohort).Coefficients {
+			require.InDelta(t, pooled.Value, fit.Coefficients[i].Value, 0.5**pooled.StandardError, seed)
+		}
+	}
+	t.Log(convergedCount, "fits converged")
+	require.GreaterOrEqual(t, convergedCount, 34)
+}

@@ -128,6 +128,11 @@ func (r *Regression) ContinueFit(metadata map[string]string) {
 	if solved := previous.solveSums(decodeSums(previous, result)[1:]); solved.scoreVariance == 0 || !solved.hasConverged() {
 		if solved.scoreVariance == 0 && !solved.hasConverged() {
 			r.PreviousDecrement = floats.Dot(solved.score, solved.step)
+			// The decrement rises if cohorts with different optima alternate. Half a step is nearer to both, and quarters it.
+			if previous.PreviousDecrement > 0 && r.PreviousDecrement >= previous.PreviousDecrement {
+				scaleValues(solved.step, 0.5)
+				r.PreviousDecrement /= 4
+			}
 		}
 		previous.addStep(solved.step)
 		previous.replacePredictors(r.Predictors)
