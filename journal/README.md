@@ -219,3 +219,4 @@ The authors, testers and reviewers are models.
 - [operator-leads](measurements/operator-leads.md): Seven suspicions about the operator's commands, and the result of each.
 - [server-dependencies](measurements/server-dependencies.md): Each file, log and service of an aggregator, portal, dashboard and witness, made slow, full, damaged and absent.
 - [replica-dependencies](measurements/replica-dependencies.md): The same for each file of a replica.
+- [archive-review](measurements/archive-review.md): The log archive and `restore`, with a faulty bucket.

@@ -73,8 +73,9 @@ The replay is serial, so the whole population needs about twice that.
 | `smoke.json` for 45 s, on a loaded machine | The restore took 10.8 s. 37 regrants were refused, because the generator signs them for the lost cluster, and 3 cohorts were short. |
 | 3,000 patients and 200 revocations | The restore took 10.1 s, and the first published round opened 10.6 s after the loss. No violation, and every write was acknowledged. |
 | `restore_storm.json`: the 2 million patients of `commons.json`, 333 revocations a second, and an eighth of the cohorts. 8 cores of a virtual machine with [a starved host](../measurements/storm-runs.md) | The log was complete, and the restore ended 158 s after the loss. Setup had taken 331 s, and **the run hit its time limit before the checker**. |
+| The same at `7ffabcde`, on 12 cores without steal time | The restore ended 57 s after the loss, and the first published round opened after 62 s. **No violation**, and all 22,900 revocations were acknowledged. The outage made it miss the workload's shares of rounds and updates, with 78% and 79%. |
 
-So the whole population restores within 5 minutes, but no checker has yet seen its history.
+So the whole population restores within 5 minutes. The cohorts of `commons.json` itself were not run.
 
 ## Independent test
 
