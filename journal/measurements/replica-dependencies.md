@@ -28,6 +28,39 @@ No batch of enrollments took more than 1.5 s in any run. "Continues" means that 
 
 Separate cases cover [mount points](../bugs/mounted-raft-directory-blocks-recovery.md), [inodes](../bugs/inode-exhaustion-panics-replicas.md) and [failed fsyncs](../bugs/failed-table-sync-does-not-exit.md).
 
+## The remaining files
+
+An independent tester, a model, ran each fault once at 97813ce6, with three ledgers, an aggregator, a witness and two patients. The faults are those above, and hit one replica.
+"Continues" here means that it answered a revocation, a confirmed receipt and the operator's status call, during the fault and after a restart. Revocations succeeded in every run.
+
+| Path | Slow | Full | Damaged | Absent |
+| --- | --- | --- | --- | --- |
+| `access-log/` | **Reads of staff waited for over 30 s**, and kept their role's slots. With only the fsync delayed they fail in 5 s | Reads of staff get `unavailable` | Continues | Continues |
+| `cosigned-checkpoint.json` | **A receipt was not confirmed within 2 s** | Continues | Continues | Continues |
+| `node.json`, with a secret rotation | Continues | Continues, and logs the failed rename | Continues; `node rotate-secret` and a start exit and name the file | Continues; a start exits and names the file |
+| `cluster.json` | Continues | Continues | Continues; a start exits and names the field | Continues; a start exits and names the file |
+
+`status` exited with 0 in all of these runs. It also did so with **one flipped bit in the secret of `node.json`**: that replica started, refused valid enrollment codes with `unauthenticated`, and issued codes that the others refused (2 of 2 runs).
+
+## An independent test of the fixes
+
+Also at 97813ce6, once unless stated. In the rows that count revocations, each was resent at the end and kept its position.
+
+| Fault | Result |
+| --- | --- |
+| A gateway needs a snapshot, a voter is dead, and the leader's MANIFEST has a flipped bit | **The leader exited and rejoined empty, which left no majority** (2 of 2). It served before these fixes. |
+| A voter needs a snapshot, and both other MANIFESTs have a flipped bit | **Both exited and set their data aside** (2 of 2). They served before these fixes. With one such MANIFEST, revocations took at most 0.9 s. |
+| A gateway needs a snapshot, and every `snapshots/` is read-only | **37 and 39 exits in 45 s**, against none before these fixes. If those are full instead, the leadership moves every 10 s. |
+| A voter's table syncs stall during 2.4 million enrollments, and the leader dies | Revocations stopped until that leader returned after 20 s (730 revocations). Before these fixes they took at most 0.4 s. Meanwhile the leader created a refused snapshot twice a second. |
+| Table syncs stall beside a dead voter | Batches were throttled, and the backlog stayed below 64 MiB (1,709 revocations). |
+| 18 kills at renames of the quarantine of a mounted `raft/`, or `raft/` and `state/` | Rejoins (262 revocations) |
+| A pause or kill during each of 10 snapshots, 6 of them with a second transfer | Continues (1,286 revocations) |
+| An upgrade from 1716145b with 340 MiB of log, and 5 kills during its start | Continues (2,138 revocations). Three attempts did not reach 512 MiB, so the second pass was not run. |
+| A snapshot of about 17 MiB with 20, 30 and 38 MiB free on 256 MiB | The first was refused, and the others restored (1,102 revocations). |
+| `backup` with 2 MiB free, a read-only `snapshots/` or a damaged MANIFEST | No exit. A backup creates a checkpoint only after a segment is lost, which was not run. |
+
+The former test of a start without inodes still shows its panic: a file creation that fails with ENOSPC although `statfs` reports free inodes.
+
 ## Only read
 
 | Path | By the code |
@@ -37,7 +70,7 @@ Separate cases cover [mount points](../bugs/mounted-raft-directory-blocks-recove
 | `quarantine/` | On a full disk the start fails. Its files can take the space that the snapshot needs. |
 | A witness's `data/` | A missing key, a malformed head or a log that differs from it gives the state `lost`. A damaged snapshot causes a replay, and other errors at a start exit. |
 
-Not examined: `access-log/`, the stored cosignatures, `node.json`, `cluster.json`, and a witness's slow or full disk.
+Not examined: a witness's slow or full disk.
 
 ## Leads
 
