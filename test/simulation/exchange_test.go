@@ -111,6 +111,7 @@ func (e *exchange) newRequestID() []byte {
 // newExchange returns a healthy exchange in which every patient has a mandate for
 // every study, and devices train. The test's cleanup checks the safety properties.
 func newExchange(t *testing.T, o options) *exchange {
+	o.seed, o.jitterSeed = o.seed+*seedOffset, o.jitterSeed+*seedOffset
 	o.replicaCount, o.studyCount = max(o.replicaCount, 3), max(o.studyCount, 1)
 	if o.patientCount == 0 {
 		o.patientCount = 8

@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 40, "number of seeds of TestRandomFaults")
+	firstSeed  = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
+	seedCount  = flag.Uint64("seed-count", 40, "number of seeds of TestRandomFaults")
+	seedOffset = flag.Uint64("seed-offset", 0, "added to every seed: see journal/measurements/scheduler-seeds.md")
 )
 
 const faultDuration = 12 * time.Second

@@ -1712,9 +1712,11 @@ type RoundPlan struct {
 	// Devices with execution windows take part.
 	HasLongWindow bool `protobuf:"varint,11,opt,name=has_long_window,json=hasLongWindow,proto3" json:"has_long_window,omitempty"`
 	// The time for this round's publication, unless a tenth of its duration is less. 0 means the longest.
-	AllowanceMs   uint32 `protobuf:"varint,280,opt,name=allowance_ms,json=allowanceMs,proto3" json:"allowance_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowanceMs uint32 `protobuf:"varint,280,opt,name=allowance_ms,json=allowanceMs,proto3" json:"allowance_ms,omitempty"`
+	// The number of consecutive rounds before this one whose selections were mostly beyond the limit.
+	VacancyRoundCount uint32 `protobuf:"varint,281,opt,name=vacancy_round_count,json=vacancyRoundCount,proto3" json:"vacancy_round_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RoundPlan) Reset() {
@@ -1834,6 +1836,13 @@ func (x *RoundPlan) GetHasLongWindow() bool {
 func (x *RoundPlan) GetAllowanceMs() uint32 {
 	if x != nil {
 		return x.AllowanceMs
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetVacancyRoundCount() uint32 {
+	if x != nil {
+		return x.VacancyRoundCount
 	}
 	return 0
 }
@@ -2650,7 +2659,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x14has_public_threshold\x18\xbe\x01 \x01(\bR\x12hasPublicThreshold\x12M\n" +
 	"\x14contributor_estimate\x18G \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x12+\n" +
 	"\x04plan\x18\xb4\x01 \x01(\v2\x16.fedfence.v1.RoundPlanR\x04plan\x127\n" +
-	"\barrivals\x18\xb5\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\"\xc4\x03\n" +
+	"\barrivals\x18\xb5\x01 \x01(\v2\x1a.fedfence.v1.RoundArrivalsR\barrivals\"\xf5\x03\n" +
 	"\tRoundPlan\x12\x1e\n" +
 	"\vdue_time_ms\x18\x01 \x01(\x03R\tdueTimeMs\x12\x1f\n" +
 	"\vcohort_size\x18\x02 \x01(\rR\n" +
@@ -2666,7 +2675,8 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\fhas_shortage\x18\n" +
 	" \x01(\bR\vhasShortage\x12&\n" +
 	"\x0fhas_long_window\x18\v \x01(\bR\rhasLongWindow\x12\"\n" +
-	"\fallowance_ms\x18\x98\x02 \x01(\rR\vallowanceMs\"\xb0\x01\n" +
+	"\fallowance_ms\x18\x98\x02 \x01(\rR\vallowanceMs\x12/\n" +
+	"\x13vacancy_round_count\x18\x99\x02 \x01(\rR\x11vacancyRoundCount\"\xb0\x01\n" +
 	"\rRoundArrivals\x12%\n" +
 	"\x0eselected_count\x18\x01 \x01(\rR\rselectedCount\x12%\n" +
 	"\x0ewindowed_count\x18\x02 \x01(\rR\rwindowedCount\x12,\n" +

@@ -135,7 +135,7 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 
 func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	const demand = 1000 * (connectionBytes + testTransferBytes)
-	l := &simulatedLink{random: rand.New(rand.NewPCG(1, 1)), bytesPerSecond: 2 * demand, uploadCounts: make(map[int64]int64)}
+	l := &simulatedLink{random: newRandom(1, 1), bytesPerSecond: 2 * demand, uploadCounts: make(map[int64]int64)}
 	l.offerLoad(10 * time.Second)
 	utilization, _ := l.offerLoad(10 * time.Minute)
 	require.InDelta(t, 0.5, utilization, 1e-4, "the devices' own delays must not limit anything")
@@ -143,6 +143,7 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	l.bytesPerSecond = demand / 3
 	l.offerLoad(30 * time.Second)
 	utilization, delay := l.offerLoad(time.Minute)
+	t.Logf("utilization %.3f, mean delay %v", utilization, delay)
 	require.Greater(t, utilization, 0.85)
 	require.Less(t, delay, 80*time.Millisecond)
 	_, link := l.GetLimits()

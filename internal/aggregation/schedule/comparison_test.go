@@ -18,7 +18,7 @@ var firstSeed = flag.Uint64("first-seed", 100_000, "first seed of the measuremen
 // measurement holds the totals of several runs.
 type measurement struct {
 	runCount, shortRunCount, roundCount, shortRoundCount int
-	// unfilledRoundCount rounds closed below 99% of their limit, whatever the supply. limitSum is the sum of all rounds' limits.
+	// unfilledRoundCount rounds closed below 99% of their limit, or of all online devices if those were fewer. limitSum is the sum of all rounds' limits.
 	unfilledRoundCount, limitSum               int
 	selectedCount, checkInCount, declinedCount int
 	// pollingLead is the greatest lead of a polling device over the honest mean.
@@ -29,12 +29,12 @@ type measurement struct {
 
 // addRun runs c with one seed. A round is short if it violates the benchmark's cohort invariant.
 func (m *measurement) addRun(c comparison, seed uint64) {
-	s, limits := c.scenario, []int{0}
+	s, limits, onlineCounts := c.scenario, []int{0}, []int{0}
 	s.onOpen = func(e *exchange, round int) {
 		if c.onOpen != nil {
 			c.onOpen(e, round)
 		}
-		limits = append(limits, e.getSelectionLimit())
+		limits, onlineCounts = append(limits, e.getSelectionLimit()), append(onlineCounts, e.countOnlineDevices())
 		for _, d := range e.devices[:e.pollerCount] {
 			m.pollingLead = max(m.pollingLead, float64(d.selectedCount)-getMeanShare(e.devices[e.pollerCount:]))
 		}
@@ -49,7 +49,7 @@ func (m *measurement) addRun(c comparison, seed uint64) {
 		if 100*timelyCount < 99*min(limit, r.supply) {
 			m.shortRoundCount++
 		}
-		if 100*r.selectedCount < 99*limit {
+		if 100*r.selectedCount < 99*min(limit, onlineCounts[round]) {
 			m.unfilledRoundCount++
 		}
 		m.roundCount++

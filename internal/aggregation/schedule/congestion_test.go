@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 )
 
 func TestMixOfNearbyAndDistantDevicesIsNotCongestion(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
+	random := newRandom(1, 0)
 	var detector congestionDetector
 	for range 2000 {
 		// With 40% of the devices nearby, they are the majority of about one sample in five.

@@ -38,12 +38,26 @@ func getDeviceID(patient uint32) (id protocol.ID) {
 }
 
 func (e *exchange) isOnline(patient uint32) bool {
-	id, round := getDeviceID(patient), uint32(e.roundNumber)
+	round := uint32(e.roundNumber)
 	if e.nowMs >= e.getCloseMs() {
 		round++
 	}
+	return e.isOnlineInRound(patient, round)
+}
+
+func (e *exchange) isOnlineInRound(patient, round uint32) bool {
+	id := getDeviceID(patient)
 	binary.BigEndian.PutUint32(id[:], round)
 	return int(patient) >= e.offlineCount && e.key.ComputeDraw(id).Server < e.availability
+}
+
+func (e *exchange) countOnlineDevices() (onlineCount int) {
+	for patient := range uint32(e.patientCount) {
+		if e.isOnlineInRound(patient, uint32(e.roundNumber)) {
+			onlineCount++
+		}
+	}
+	return onlineCount
 }
 
 // startDevice gives an always-on device its first appointment, and any other a random point of its cycle.

@@ -17,7 +17,7 @@ func ConvertRoundFromProto(round *fedfencev1.Round) rotation.Round {
 		CohortSize: p.GetCohortSize(), CoveredCount: p.GetCoveredCount(), MinTurnCount: p.GetMinTurnCount(),
 		Level: rotation.Turns(p.GetLevel()), Rate: rotation.Turns(p.GetRate()), InvitationRate: rotation.Turns(p.GetInvitationRate()),
 		IsFirst: p.GetIsFirst(), IsShrinking: p.GetIsShrinking(), HasShortage: p.GetHasShortage(), HasLongWindow: p.GetHasLongWindow(),
-		NeedsFullRecall: p.GetNeedsFullRecall(), AllowanceMs: p.GetAllowanceMs(),
+		NeedsFullRecall: p.GetNeedsFullRecall(), AllowanceMs: p.GetAllowanceMs(), VacancyRoundCount: p.GetVacancyRoundCount(),
 	}}
 }
 
@@ -27,7 +27,7 @@ func ConvertPlanToProto(p rotation.Plan, dueMs int64) *fedfencev1.RoundPlan {
 		DueTimeMs: dueMs, CohortSize: p.CohortSize, CoveredCount: p.CoveredCount, MinTurnCount: p.MinTurnCount,
 		Level: int64(p.Level), Rate: int64(p.Rate), InvitationRate: int64(p.InvitationRate),
 		IsFirst: p.IsFirst, IsShrinking: p.IsShrinking, HasShortage: p.HasShortage, HasLongWindow: p.HasLongWindow,
-		NeedsFullRecall: p.NeedsFullRecall, AllowanceMs: p.AllowanceMs,
+		NeedsFullRecall: p.NeedsFullRecall, AllowanceMs: p.AllowanceMs, VacancyRoundCount: p.VacancyRoundCount,
 	}
 }
 

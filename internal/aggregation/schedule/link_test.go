@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -17,7 +16,7 @@ func TestHandshakesAloneDoNotFillANarrowLink(t *testing.T) {
 		var nowMs int64
 		var queueBytes, selectedBytes int
 		var meanDelay time.Duration
-		random, uploadCounts := rand.New(rand.NewPCG(1, 1)), make(map[int]int)
+		random, uploadCounts := newRandom(1, 1), make(map[int]int)
 		for range minNearbyCount {
 			m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: time.Millisecond, MedianRoundTrip: time.Millisecond})
 		}
@@ -109,7 +108,7 @@ func TestOnlyALimitedLinkWithoutDebtHasSpareCapacity(t *testing.T) {
 }
 
 // Devices check in only during half of each round, and the limit rises only while it is in use.
-func TestKnownBugLinkLimitOutlastsThreeShortRounds(t *testing.T) {
+func TestLinkLimitRecoversWithinThreeShortRounds(t *testing.T) {
 	const congestedBytesPerSecond, roundDuration = 1_000_000, 5 * time.Second
 	var m Meter
 	addSample := func(bytesPerSecond float64, lossCount int) {
@@ -129,5 +128,5 @@ func TestKnownBugLinkLimitOutlastsThreeShortRounds(t *testing.T) {
 		}
 	}
 	t.Log("the limit recovered in", recoveryDuration)
-	require.Greater(t, recoveryDuration, 3*roundDuration, "if it now recovers in time, update link-limit-outlasts-short-rounds.md")
+	require.LessOrEqual(t, recoveryDuration, 3*roundDuration)
 }

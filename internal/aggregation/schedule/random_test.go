@@ -3,7 +3,6 @@ package schedule
 import (
 	"flag"
 	"math"
-	"math/rand/v2"
 	"strconv"
 	"testing"
 )
@@ -15,7 +14,7 @@ var (
 
 // drawScenario returns a workload within the bounds that docs/reference/traffic.md states.
 func drawScenario(seed uint64) scenario {
-	random := rand.New(rand.NewPCG(seed, 1))
+	random := newRandom(seed, 1)
 	drawLogUniform := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
 	s := scenario{cohortSize: int(drawLogUniform(5, 3000)), roundCount: 12, availability: 1, durationMs: int64(drawLogUniform(1000, 60_000))}
 	s.patientCount = int(float64(s.cohortSize) * drawLogUniform(0.7, 15))

@@ -111,12 +111,12 @@ func runScenario(s scenario, seed uint64) *exchange {
 		s.maxOpenDelayMs = 200
 	}
 	e := &exchange{
-		scenario: s, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), key: NewKey([32]byte{byte(seed)}), nowMs: testStartMs - 1000,
+		scenario: s, seed: seed, random: newRandom(seed, 0), key: NewKey([32]byte{byte(seed + *seedOffset)}), nowMs: testStartMs - 1000,
 		devices: make([]device, s.patientCount), rounds: make([]roundResult, 1),
 		roundDurationMs: cmp.Or(s.durationMs, testDurationMs), capacity: Unlimited, surplus: make(map[uint32]bool),
 	}
 	for index := range uint32(s.patientCount) {
-		e.patients = append(e.patients, rotation.Patient{Index: index + uint32(seed)<<16})
+		e.patients = append(e.patients, rotation.Patient{Index: index + uint32(seed+*seedOffset)<<16})
 	}
 	for patient := s.patientCount - s.lateGrantCount; patient < s.patientCount; patient++ {
 		e.devices[patient].hasEnded = true

@@ -48,7 +48,7 @@ var fieldNames = map[protoreflect.Name]map[class]string{
 		mandateIndexes: "manifest",
 	},
 	"RoundPlan": {secret: `due_time_ms cohort_size covered_count level rate invitation_rate min_turn_count
-		is_first is_shrinking needs_full_recall has_shortage has_long_window allowance_ms`},
+		is_first is_shrinking needs_full_recall has_shortage has_long_window allowance_ms vacancy_round_count`},
 	"RoundArrivals": {secret: "selected_count windowed_count vacancy_turn_count surplus_count"},
 	"RoundCounts":   {participation: "selected accepted excluded publish_attempts expired refused outliers lost accepted_alone lost_shares"},
 	"RefusalCount":  {participation: "code count"},

@@ -182,7 +182,13 @@ func (f *forecast) computeWindowFraction(roundIndex int64) float64 {
 	case lead > standbyLead:
 		return 1
 	default:
-		return 1 / (1 + math.Exp((medianLead+rate/2-lead)/leadScale))
+		fraction := 1 / (1 + math.Exp((medianLead+rate/2-lead)/leadScale))
+		if !f.round.HasLongWindow { // In a long window they must precede the devices that are rarely awake.
+			// The logistic tail would give all patients who are far behind the same instant. They share behindFraction of the time in which the round fills.
+			const behindFraction = 0.2
+			fraction = max(fraction, behindFraction*min(rate/f.getInvitedFraction(roundIndex), 1)*(1+min(lead+1, 0)/maxOwedTurnCount))
+		}
+		return fraction
 	}
 }
 

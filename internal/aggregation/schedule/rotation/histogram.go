@@ -1,5 +1,7 @@
 package rotation
 
+import "cmp"
+
 // Histogram counts a study's covered patients by turn count. It needs no fractions of scores, because they are uniform.
 type Histogram struct {
 	minTurnCount uint32
@@ -27,12 +29,26 @@ func (h *Histogram) AddPatient(turnCount uint32, wasSelected bool) {
 }
 
 // findAnchor returns the score above minTurnCount that topCount patients exceed, or the lowest score if there are fewer.
+// It ignores the patients without a turn above minTurnCount, who may never come: ineligible signers, and patients whose devices have left.
 func (h *Histogram) findAnchor(topCount int64) Turns {
-	remainingCount, index := min(topCount, h.coveredCount), len(h.buckets)-1
+	remainingCount, index := min(topCount, cmp.Or(h.coveredCount-h.buckets[0].patientCount, h.coveredCount)), len(h.buckets)-1
 	for ; remainingCount > h.buckets[index].patientCount; index-- {
 		remainingCount -= h.buckets[index].patientCount
 	}
 	return Turns(index+1)*OneTurn - Turns(remainingCount)*OneTurn/Turns(h.buckets[index].patientCount)
+}
+
+// findSelectedMedian returns the middle of the bucket with the median of the patients whom the previous round selected.
+func (h *Histogram) findSelectedMedian() Turns {
+	var remainingCount int64
+	for _, b := range h.buckets {
+		remainingCount += b.selectedCount
+	}
+	index := 0
+	for ; remainingCount > 2*h.buckets[index].selectedCount; index++ {
+		remainingCount -= 2 * h.buckets[index].selectedCount
+	}
+	return Turns(index)*OneTurn + OneTurn/2
 }
 
 // countActive returns the number of patients whose scores exceed minTurnCount by more than threshold, the sum of
@@ -47,14 +63,27 @@ func (h *Histogram) countActive(threshold Turns) (activeCount, scoreSum, inactiv
 	return activeCount, scoreSum, inactiveSelectedCount
 }
 
-// computeLevel returns the mean score of the active patients or else minLevel, and the turns that each of them gets per round.
-// Patients far behind the most frequent ones are inactive, so that devices that have left do not stop the others.
-// coveredCount and cohortSize must be positive.
-func (h *Histogram) computeLevel(cohortSize int64, minLevel Turns) (level, rate Turns) {
+// findActiveThreshold returns the score above minTurnCount that the active patients exceed.
+// Patients far behind the most frequent ones are inactive, so that devices that never come do not stop the others.
+// With requiresTurn, so are all without a turn above minTurnCount. With followsSelections, so are those far behind the previous round's selections.
+func (h *Histogram) findActiveThreshold(cohortSize int64, requiresTurn, followsSelections bool) Turns {
 	const anchorCohortCount, maxActiveLag = 2, 2 * OneTurn
-	base, threshold := Turns(h.minTurnCount)*OneTurn, h.findAnchor(anchorCohortCount*cohortSize)-maxActiveLag
+	anchor := h.findAnchor(anchorCohortCount * cohortSize)
+	if followsSelections {
+		anchor = max(anchor, h.findSelectedMedian())
+	}
+	// The count of an absent patient rises with minTurnCount, which is no activity.
+	if (requiresTurn || h.minTurnCount > 0) && len(h.buckets) > 1 {
+		return max(anchor-maxActiveLag, OneTurn)
+	}
+	return anchor - maxActiveLag
+}
+
+// computeLevel returns the mean score of the patients above threshold or else minLevel, and the turns that each of them gets per round.
+// coveredCount and cohortSize must be positive.
+func (h *Histogram) computeLevel(cohortSize int64, threshold, minLevel Turns) (level, rate Turns) {
+	base := Turns(h.minTurnCount) * OneTurn
 	activeCount, scoreSum, _ := h.countActive(threshold)
-	// A higher MinTurnCount can make absent patients active again. Neither the level nor the rate may drop for that.
 	level = max(base+Turns(scoreSum/activeCount*float64(OneTurn)), minLevel)
 	activeCount, _, inactiveSelectedCount := h.countActive(max(threshold, level-base-(maxOwedTurnCount-1)*OneTurn))
 	turnsPerRound := max((float64(cohortSize)-inactiveSelectedCount)/max(activeCount, 1), float64(cohortSize)/float64(h.coveredCount))

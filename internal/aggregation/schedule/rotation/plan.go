@@ -18,6 +18,8 @@ type Plan struct {
 	InvitationRate Turns
 	// MinTurnCount replaces any lower stored count, which bounds the turns owed to an absent patient. It never decreases.
 	MinTurnCount uint32
+	// VacancyRoundCount is the number of consecutive rounds before this one whose selections were mostly vacancy turns.
+	VacancyRoundCount uint32
 	// AllowanceMs is the time for the round's publication, or 0 for the longest.
 	AllowanceMs uint32
 	// IsFirst is set if no round has measured the attendance yet.
@@ -65,6 +67,11 @@ const (
 	spareFraction = 0.185
 	// spareDeviationCount standard deviations of the arrivals are invited beyond a cohort.
 	spareDeviationCount = 6
+	// longWindowSpareFactor allows for devices with execution windows, whose arrivals also vary with the level.
+	longWindowSpareFactor = 1.5
+	// After maxVacancyRoundCount rounds in a row with over vacancyRoundFraction of vacancy turns, the level follows the selected patients.
+	// Fewer also occur if outages leave only polling devices.
+	maxVacancyRoundCount, vacancyRoundFraction = 5, 0.75
 	// minSpareCount devices, or maxSpareCohortCount cohorts if that is less, fill a small cohort although most are late.
 	minSpareCount, maxSpareCohortCount = 90, 4
 )
@@ -84,7 +91,11 @@ func (p Plan) getSpareCount() float64 {
 // getMinOverbooking returns the number of cohorts that should arrive within the limit.
 func (p Plan) getMinOverbooking() float64 {
 	cohortSize := float64(p.CohortSize)
-	return 1 + max(p.getSpareCount()/cohortSize, min(minSpareCount/cohortSize, maxSpareCohortCount))
+	spareCount := p.getSpareCount()
+	if p.HasLongWindow {
+		spareCount *= longWindowSpareFactor
+	}
+	return 1 + max(spareCount/cohortSize, min(minSpareCount/cohortSize, maxSpareCohortCount))
 }
 
 // getRecallOverbooking keeps enough devices within reach, because only one that connects can be invited earlier.
@@ -97,12 +108,23 @@ func (p Plan) getRecallOverbooking(limits Limits) float64 {
 	return min(recalledPatientFraction/p.Rate.toFloat(), maxOverbooking, limits.FirstOverbooking)
 }
 
+// lacksInvitedPatients reports whether a round with a long window invited every patient, and still needed vacancy turns.
+// A device that is rarely awake cannot wait for those.
+func (p Plan) lacksInvitedPatients(outcome Outcome) bool {
+	return p.HasLongWindow && p.InvitationRate >= OneTurn && outcome.VacancyTurnCount > 0 &&
+		outcome.SelectedCount-outcome.VacancyTurnCount+outcome.SurplusCount < int(p.CohortSize)
+}
+
 // ComputePlan returns the plan of the round after that of previous, whose outcome it reads.
 // Its cost depends on the range of the patients' turn counts, and not on their number.
 func ComputePlan(previous Plan, outcome Outcome, patients *Histogram, limits Limits) Plan {
 	plan := Plan{CohortSize: max(limits.CohortSize, 1), Level: previous.Level, Rate: OneTurn, AllowanceMs: previous.AllowanceMs, IsFirst: previous.CohortSize == 0}
+	if float64(outcome.VacancyTurnCount) > vacancyRoundFraction*float64(outcome.SelectedCount) {
+		plan.VacancyRoundCount = previous.VacancyRoundCount + 1
+	}
 	if patients.coveredCount > 0 {
-		plan.Level, plan.Rate = patients.computeLevel(int64(plan.CohortSize), previous.Level)
+		threshold := patients.findActiveThreshold(int64(plan.CohortSize), previous.lacksInvitedPatients(outcome), plan.VacancyRoundCount >= maxVacancyRoundCount)
+		plan.Level, plan.Rate = patients.computeLevel(int64(plan.CohortSize), threshold, previous.Level)
 	}
 	if limits.HasSecretCounts {
 		plan.Level, plan.Rate = max((plan.Level+coarseLevelStep/2)/coarseLevelStep*coarseLevelStep, previous.Level), plan.Rate.roundCoarsely()
@@ -115,9 +137,9 @@ func ComputePlan(previous Plan, outcome Outcome, patients *Histogram, limits Lim
 		// A round that capacity limits also selects the devices that connect beyond its cohort.
 		outcome.SurplusCount += max(outcome.SelectedCount-int(previous.CohortSize), 0)
 		outcome.SelectedCount = min(outcome.SelectedCount, int(previous.CohortSize))
+		plan.HasLongWindow = float64(outcome.WindowedCount) > minWindowedFraction*float64(outcome.SelectedCount)
 		// The invited fraction does not follow Rate when patients become inactive, because those never came.
 		overbooking = previous.measureInvitationsPerArrival(outcome) * plan.getMinOverbooking() * plan.getActiveFraction() / previous.getActiveFraction()
-		plan.HasLongWindow = float64(outcome.WindowedCount) > minWindowedFraction*float64(outcome.SelectedCount)
 		plan.HasShortage = outcome.SelectedCount < int(previous.CohortSize) ||
 			float64(outcome.SurplusCount-outcome.VacancyTurnCount) < previous.getSpareCount()/2
 	}
