@@ -32,6 +32,8 @@
 
 ## Tests that depend on their seeds
 
+This table is that of the scheduler with bookings. [The current results](../measurements/scheduler-seeds.md) replace it.
+
 These simulations are deterministic and pass with their own seeds. With 12 other seed offsets they fail as follows, both with and without the
 [attempt for late devices](polling-gains-turns-among-late-devices.md). The failures were not traced, and those of polling may belong to [its open bug](polling-gains-turns-in-large-cohorts.md).
 
