@@ -55,7 +55,7 @@ Also at 97813ce6, once unless stated. In the rows that count revocations, each w
 | Table syncs stall beside a dead voter | Batches were throttled, and the backlog stayed below 64 MiB (1,709 revocations). |
 | 18 kills at renames of the quarantine of a mounted `raft/`, or `raft/` and `state/` | Rejoins (262 revocations) |
 | A pause or kill during each of 10 snapshots, 6 of them with a second transfer | Continues (1,286 revocations) |
-| An upgrade from 1716145b with 340 MiB of log, and 5 kills during its start | Continues (2,138 revocations). Three attempts did not reach 512 MiB, so the second pass was not run. |
+| An upgrade from 1716145b with 623 MiB of log, and 5 kills during its start | Continues, with a peak of 1.9 GiB of memory (1,149 revocations). Three earlier attempts stayed below 512 MiB: one was stopped, and two passed with 340 MiB, at the registrar's quota. |
 | A snapshot of about 17 MiB with 20, 30 and 38 MiB free on 256 MiB | The first was refused, and the others restored (1,102 revocations). |
 | `backup` with 2 MiB free, a read-only `snapshots/` or a damaged MANIFEST | No exit. A backup creates a checkpoint only after a segment is lost, which was not run. |
 
