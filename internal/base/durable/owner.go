@@ -2,10 +2,21 @@ package durable
 
 // A file that root creates in another user's directory would lock that user out. Everything that this package
 // creates for root therefore gets the owner of the file that it replaces, or else that of its directory.
+// An entry that its owner may have planted gives that user nothing.
 
 import (
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+)
+
+const (
+	groupWritable = 0o020
+	worldWritable = 0o002
+	// maxLinkDepth ends a cycle of symbolic links.
+	maxLinkDepth = 8
 )
 
 // FindInheritedOwner returns the owner of a new file at path, unless that is this process's user.
@@ -14,20 +25,76 @@ func FindInheritedOwner(path string) (userID, groupID int, inherits bool) {
 }
 
 func findOwner(path string, replacesFile bool) (userID, groupID int, inherits bool) {
-	const worldWritable = 0o002
 	if os.Geteuid() != 0 {
 		return 0, 0, false
 	}
-	source, err := os.Stat(filepath.Dir(filepath.Clean(path)))
-	// In a shared directory, anyone could plant a file to obtain the content of its replacement.
-	if err != nil || source.Mode()&worldWritable != 0 {
+	source := statUnplantedPath(filepath.Dir(getAbsolutePath(path)), maxLinkDepth)
+	if source == nil || source.Mode()&worldWritable != 0 {
 		return 0, 0, false
 	}
-	if replaced, err := os.Lstat(path); replacesFile && err == nil {
+	if replaced, err := os.Lstat(path); replacesFile && err == nil && !mayBePlanted(replaced, source) {
 		source = replaced
 	}
 	userID, groupID = getOwner(source)
 	return userID, groupID, userID != 0
+}
+
+// CheckOutputOwner fails if file belongs to another user, who may have planted it to read what this process writes.
+func CheckOutputOwner(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if userID, _ := getOwner(info); userID != 0 && userID != os.Geteuid() && statUnplantedPath(getAbsolutePath(file.Name()), maxLinkDepth) == nil {
+		return fmt.Errorf("%s belongs to user %d, who may have created it in a shared directory: name another file", file.Name(), userID)
+	}
+	return nil
+}
+
+// getAbsolutePath returns "" if the working directory is unknown.
+func getAbsolutePath(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	workingDirectory, err := syscall.Getwd() // Unlike that of os.Getwd, the result has no symbolic links.
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(workingDirectory, path)
+}
+
+// mayBePlanted reports whether the owner of entry may have created it in a shared directory of another user.
+func mayBePlanted(entry, directory fs.FileInfo) bool {
+	entryOwner, _ := getOwner(entry)
+	directoryOwner, _ := getOwner(directory)
+	return entryOwner != 0 && entryOwner != directoryOwner && directory.Mode()&(groupWritable|worldWritable) != 0
+}
+
+// statUnplantedPath is os.Stat for a clean, absolute path. It returns nil if that fails, or if mayBePlanted holds for a directory or link on the way.
+func statUnplantedPath(path string, linkDepth int) fs.FileInfo {
+	entry, err := os.Lstat(path)
+	if err != nil || !filepath.IsAbs(path) || linkDepth < 0 {
+		return nil
+	}
+	parentPath := filepath.Dir(path)
+	if parentPath == path {
+		return entry
+	}
+	if parent := statUnplantedPath(parentPath, linkDepth); parent == nil || mayBePlanted(entry, parent) {
+		return nil
+	}
+	if entry.Mode()&fs.ModeSymlink == 0 {
+		return entry
+	}
+	target, err := os.Readlink(path)
+	if err == nil && !filepath.IsAbs(target) {
+		parentPath, err = filepath.EvalSymlinks(parentPath)
+		target = filepath.Join(parentPath, target)
+	}
+	if err != nil {
+		return nil
+	}
+	return statUnplantedPath(filepath.Clean(target), linkDepth-1)
 }
 
 // inheritOwner gives file the owner for path. replacesFile is set if path may be another file.

@@ -1,8 +1,10 @@
 package durable
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,7 +38,7 @@ func TestFilesThatRootCreatesBelongToTheOwnerOfTheirDirectory(t *testing.T) {
 }
 
 func TestFileThatRootReplacesKeepsItsOwnerExceptInASharedDirectory(t *testing.T) {
-	for mode, expectedID := range map[os.FileMode]int{0o770: serviceUserID, 0o777 | os.ModeSticky: 0} {
+	for mode, expectedID := range map[os.FileMode]int{0o755: serviceUserID, 0o770: 0, 0o777 | os.ModeSticky: 0} {
 		directory := t.TempDir()
 		path := filepath.Join(directory, "device.json")
 		require.NoError(t, os.Chmod(directory, mode))
@@ -44,5 +46,25 @@ func TestFileThatRootReplacesKeepsItsOwnerExceptInASharedDirectory(t *testing.T)
 		assignToServiceUser(t, path)
 		require.NoError(t, WriteFile(path, nil, 0o600))
 		requireOwner(t, expectedID, path)
+	}
+}
+
+func TestPlantedDirectoryOrLinkGivesItsOwnerNoFile(t *testing.T) {
+	for mode, expectedID := range map[os.FileMode]int{0o755: serviceUserID, 0o770: 0, 0o777 | os.ModeSticky: 0} {
+		parent, home := t.TempDir(), t.TempDir()
+		t.Chdir(parent)
+		require.NoError(t, errors.Join(os.Chmod(parent, mode), os.MkdirAll("directory/nested", 0o700)))
+		for _, path := range []string{home, "directory", "directory/nested"} {
+			assignToServiceUser(t, path)
+		}
+		require.NoError(t, errors.Join(os.Symlink(home, "link"), os.Lchown("link", serviceUserID, serviceUserID), os.Symlink("directory", "root-link")))
+		for index, directory := range []string{"directory", "directory/nested", "link", "root-link"} {
+			path := filepath.Join(directory, strconv.Itoa(index), "root.pem")
+			if directory == "link" && mode&os.ModeSticky != 0 {
+				continue // The kernel may refuse to follow it.
+			}
+			require.NoError(t, errors.Join(MkdirAll(filepath.Dir(path), 0o700), WriteFile(path, nil, 0o600)))
+			requireOwner(t, expectedID, path)
+		}
 	}
 }

@@ -62,19 +62,37 @@ def _replace_file(path: Path, data: bytes, descriptor: int, temporary_name: File
 def _inherit_owner(descriptor: int, path: Path, *, replaces_file: bool = False) -> None:
     """Give a file that root creates the owner of the file that it replaces, or else that of its directory.
 
-    Otherwise that user would be locked out. In a shared directory, anyone could plant a file to obtain its replacement.
+    Otherwise that user would be locked out. An entry that its owner may have planted gives that user nothing.
     """
     if os.geteuid() != 0:
         return
     # Some file systems have no owners, and root may lack the capability.
     with suppress(OSError):
-        source = path.parent.stat()
-        if source.st_mode & stat.S_IWOTH:
+        source = _stat_unplanted_path(path.absolute().parent)
+        if source is None or source.st_mode & stat.S_IWOTH:
             return
-        if replaces_file and os.path.lexists(path):
-            source = path.lstat()
+        if replaces_file and os.path.lexists(path) and not _may_be_planted(replaced := path.lstat(), source):
+            source = replaced
         if source.st_uid != 0:
             os.fchown(descriptor, source.st_uid, source.st_gid)
+
+
+def _may_be_planted(entry: os.stat_result, directory: os.stat_result) -> bool:
+    """Return whether the owner of `entry` may have created it in a shared directory of another user."""
+    return entry.st_uid not in (0, directory.st_uid) and bool(directory.st_mode & (stat.S_IWGRP | stat.S_IWOTH))
+
+
+def _stat_unplanted_path(path: Path, link_depth: int = 8) -> os.stat_result | None:
+    """Return `path.stat()`, or None if a directory or link on the absolute `path` may be planted."""
+    entry = path.lstat()
+    if path.parent == path:
+        return entry
+    parent = _stat_unplanted_path(path.parent, link_depth)
+    if parent is None or _may_be_planted(entry, parent) or link_depth < 0:
+        return None
+    if stat.S_ISLNK(entry.st_mode):
+        return _stat_unplanted_path(path.parent / path.readlink(), link_depth - 1)
+    return entry
 
 
 def _open_with_inherited_owner(path: Path, flags: int) -> None:

@@ -195,3 +195,18 @@ func TestFooterWithTheLengthOfSerialIdentifiersIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "line 4:", rows)
 	}
 }
+
+func TestCodesAreNotWrittenToAPlantedFile(t *testing.T) {
+	list, err := ReadList(writeFile(t, "mrn\n01\n"), "mrn")
+	require.NoError(t, err)
+	path := writeFile(t, "")
+	if os.Geteuid() != 0 || os.Chown(path, 65534, 65534) != nil {
+		t.Skip("the test needs root with the permission to change a file's owner")
+	}
+	require.NoError(t, os.Chmod(filepath.Dir(path), 0o770))
+	_, err = list.CompleteOutput(path, issueCodes, func(int) {})
+	require.ErrorContains(t, err, "shared directory")
+	require.NoError(t, os.Chmod(filepath.Dir(path), 0o755))
+	_, err = list.CompleteOutput(path, issueCodes, func(int) {})
+	require.NoError(t, err)
+}

@@ -51,6 +51,9 @@ func (l *List) CompleteOutput(path string, issue Issuer, advance func(rowCount i
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(filepath.Dir(path))) }()
+	if err := durable.CheckOutputOwner(file); err != nil {
+		return summary, err
+	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return summary, fmt.Errorf("lock %s, which another command may be writing: %w", path, err)
 	}
