@@ -28,6 +28,8 @@ type evidence struct {
 	// contacts are those of surviving nodes, and the ends of backups, which confirm no silence.
 	contacts   []namedContact
 	successors []protocol.ClusterID
+	// servedSuccessors are the successors whose data shows that they have served.
+	servedSuccessors []protocol.ClusterID
 }
 
 type namedContact struct {
@@ -54,6 +56,19 @@ func (e *evidence) addSuccessors(clusters, discarded []protocol.ClusterID) {
 	}
 }
 
+// addServedSuccessors overrides the operator's claim that clusters never served.
+func (e *evidence) addServedSuccessors(clusters ...protocol.ClusterID) {
+	e.addSuccessors(clusters, nil)
+	e.servedSuccessors = append(e.servedSuccessors, clusters...)
+}
+
+// listReplacedClusters returns the successors and discarded, without duplicates.
+func (e evidence) listReplacedClusters(discarded []protocol.ClusterID) []protocol.ClusterID {
+	e.successors = slices.Clone(e.successors)
+	e.addSuccessors(discarded, nil)
+	return e.successors
+}
+
 // addContact accepts nil.
 func (e *evidence) addContact(name string, contact *fedfencev1.LedgerContact, discarded []protocol.ClusterID) {
 	if successor, err := protocol.IDFromBytes(contact.GetSuccessorId()); err == nil {
@@ -71,7 +86,11 @@ func (e evidence) judgeCompleteness() (verdict Verdict) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf(format, arguments...))
 	}
 	for _, successor := range e.successors {
-		addFailure("Cluster %v has already replaced this one, and may have acknowledged revocations. Restore its log, or pass --discard %[1]v if it never served.", successor)
+		if slices.Contains(e.servedSuccessors, successor) {
+			addFailure("Cluster %v has already replaced this one, and its data shows that it has served. Restore its log, which may have revocations.", successor)
+		} else {
+			addFailure("Cluster %v has already replaced this one, and may have acknowledged revocations. Restore its log, or pass --discard %[1]v if it never served.", successor)
+		}
 	}
 	end := e.archiveEnd
 	switch {

@@ -41,8 +41,9 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	if err := findings.checkDecision(decision); err != nil {
 		return err
 	}
-	s.openSuccessorArchives(ctx, slices.Concat(findings.evidence.successors, options.DiscardedIDs))
 	// The findings may be old, and no node may have been reachable. A fence cannot be undone.
+	s.openSuccessorArchives(ctx, &findings.evidence, options.DiscardedIDs)
+	findings.Verdict = findings.evidence.judgeCompleteness()
 	changedLocation, err := s.findChangedArchive(ctx, s.openTime)
 	if err != nil {
 		return err
@@ -68,11 +69,10 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	if err != nil || len(s.listArchives())+len(s.successorArchives) == 0 {
 		return err
 	}
+	replaced := slices.Concat([]protocol.ClusterID{s.ClusterID}, findings.evidence.listReplacedClusters(options.DiscardedIDs))
 	for _, log := range slices.Concat(s.listArchives(), s.successorArchives) {
-		for _, cluster := range slices.Concat([]protocol.ClusterID{s.ClusterID}, findings.evidence.successors, options.DiscardedIDs) {
-			if err := s.writeFence(ctx, log.archive.GetSibling(cluster), root.SignMessage(node.GetFenceMessage(cluster))); err != nil {
-				return fmt.Errorf("write the fence of cluster %v to %s: %w", cluster, log.location, err)
-			}
+		if err := log.tolerateFailure(ctx, s.writeFences(ctx, log, replaced, root.SignMessage)); err != nil {
+			return err
 		}
 	}
 	if changedLocation, err = s.findChangedArchive(ctx, time.Now()); err != nil {
@@ -82,6 +82,25 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	}
 	s.pollSurvivors(ctx, findings, options)
 	return findings.checkDecision(decision)
+}
+
+// writeFences writes the fence of each of clusters to the location of log.
+func (s *Sources) writeFences(ctx context.Context, log *storedLog, clusters []protocol.ClusterID, signMessage func([]byte) []byte) error {
+	for _, cluster := range clusters {
+		write := func(ctx context.Context) error {
+			return s.writeFence(ctx, log.archive.GetSibling(cluster), signMessage(node.GetFenceMessage(cluster)))
+		}
+		var err error
+		if !log.isOptional {
+			err = write(ctx)
+		} else if cluster != s.ClusterID {
+			err = runSuccessorRequest(ctx, write)
+		}
+		if err != nil {
+			return fmt.Errorf("write the fence of cluster %v to %s: %w", cluster, log.location, err)
+		}
+	}
+	return nil
 }
 
 // writeFence refuses the archive of another exchange, which a fence with the wrong signature would detach.
@@ -109,10 +128,12 @@ func (s *Sources) findChangedArchive(ctx context.Context, startTime time.Time) (
 		if err := timeutil.Sleep(ctx, logarchive.FenceDelay-time.Since(startTime)); err != nil {
 			return "", err
 		}
-		if end, err := readEnd(ctx, log.archive); err != nil {
-			return "", err
-		} else if end != log.end {
+		end, err := readEnd(ctx, log.archive)
+		if err == nil && end != log.end {
 			return log.location, nil
+		}
+		if err := log.tolerateFailure(ctx, err); err != nil {
+			return "", err
 		}
 	}
 	return "", nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"slices"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -40,7 +39,8 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 		f.ForeignDirectory = s.ClusterDirectory
 	}
 	f.evidence.omittedArchivePath = s.findOmittedArchive()
-	f.evidence.addSuccessors(slices.Concat(s.servedSuccessors, options.ReplacedIDs), nil)
+	f.evidence.addServedSuccessors(s.servedSuccessors...)
+	f.evidence.addSuccessors(options.ReplacedIDs, nil)
 	for _, log := range s.logs.logs {
 		if log.end.Position <= merged.Position {
 			f.evidence.timeMs = max(f.evidence.timeMs, log.end.TimeMs)
@@ -65,6 +65,7 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 		}
 		f.evidence.addContact(config.Name, contact, options.DiscardedIDs)
 	}
+	s.openSuccessorArchives(ctx, &f.evidence, options.DiscardedIDs)
 	for s.pollSurvivors(ctx, &f, options) {
 		if err := timeutil.Sleep(ctx, survivorPollInterval); err != nil {
 			return f, err

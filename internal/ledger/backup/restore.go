@@ -147,7 +147,7 @@ func (s *Sources) buildSuccessor(ctx context.Context, workDirectory string, opti
 	if result.Decision, err = options.DecideRestore(findings); err != nil {
 		return nil, err
 	}
-	predecessor := provision.Predecessor{Cluster: merged.Cluster, ReplacedIDs: slices.Concat(findings.evidence.successors, options.DiscardedIDs)}
+	predecessor := provision.Predecessor{Cluster: merged.Cluster, ReplacedIDs: findings.evidence.listReplacedClusters(options.DiscardedIDs)}
 	if result.Decision != Rehearse {
 		if err := s.fenceCluster(ctx, &findings, result.Decision, options); err != nil {
 			return nil, err

@@ -170,6 +170,23 @@ func checkFenceOfFirstSuccessor(t *testing.T, lost archivedExchange, successorAr
 	clustertest.RequireFailure(t, node.ErrFenced.Error(), directory, "ledger", "--node", provision.GetNodePath(directory, "ledger-0"))
 }
 
+func TestSecondRestoreOfALogReadsButDoesNotNeedTheArchiveOfAServedSuccessor(t *testing.T) {
+	lost, directory, successorArchive := startArchivedExchange(t, 1), t.TempDir(), t.TempDir()
+	lost.destroyLedgers()
+	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", successorArchive, "--confirm-incomplete")...)...)
+	first := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout})}
+	first.waitForAttachment()
+	require.NoError(t, first.StopNodes())
+	listArguments := func(confirmation string) []string {
+		return lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--cluster-id", lost.Description.ID.String(), "--discard", first.Description.ID.String(), confirmation)...)
+	}
+	clustertest.RequireFailure(t, "its data shows that it has served", t.TempDir(), listArguments("--confirm-complete")...)
+
+	// A directory in place of the fence fails its write, even for root.
+	require.NoError(t, os.MkdirAll(filepath.Join(successorArchive, first.Description.ID.String(), "fence", "entry"), 0o700))
+	clustertest.RequireOutput(t, t.TempDir(), listArguments("--confirm-incomplete")...)
+}
+
 func TestSecondRestoreOfALogSkipsTheVersionNumbersOfTheFirst(t *testing.T) {
 	testprogram.RunInParallel(t)
 	lost, backupDirectory := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), t.TempDir()
