@@ -20,7 +20,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
-const maxErrorBodyBytes = 64 << 10
+const (
+	maxErrorBodyBytes   = 64 << 10
+	maxListingPageBytes = 64 << 20
+)
 
 type bucketBackend struct {
 	Settings
@@ -45,7 +48,7 @@ func newBucketBackend(s Settings) (*bucketBackend, error) {
 func newBackendWithTransport(s Settings, endpoint *url.URL, transport http.RoundTripper) (*bucketBackend, error) {
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(s.AccessKeyID, s.SecretAccessKey, ""), Secure: endpoint.Scheme == "https", Region: s.Region,
-		Transport:  notFoundValidator{node.ProgressTransport{RoundTripper: transport}},
+		Transport:  listingValidator{notFoundValidator{node.ProgressTransport{RoundTripper: transport}}},
 		MaxRetries: 1, // The callers retry, and may have another source.
 	})
 	return &bucketBackend{s, client}, err
@@ -69,6 +72,28 @@ func (v notFoundValidator) RoundTrip(request *http.Request) (*http.Response, err
 		return nil, errors.New("status 404 without an S3 error, as from a proxy")
 	} else if failure.Code != minio.NoSuchKey {
 		return nil, fmt.Errorf("status 404 with the S3 error %.80q", failure.Code)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// listingValidator fails a listing with status 200 unless its root element is that of a listing.
+// minio-go takes any other well-formed document, such as a proxy's page, for an empty one.
+type listingValidator struct{ http.RoundTripper }
+
+func (v listingValidator) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := v.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
+		return response, err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxListingPageBytes))
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	var root struct{ XMLName xml.Name }
+	// S3 names it ListBucketResult. The prefix also admits a store that names it after the operation.
+	if xml.Unmarshal(body, &root) != nil || !strings.HasPrefix(root.XMLName.Local, "List") {
+		return nil, errors.New("status 200 without an S3 listing, as from a proxy")
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil

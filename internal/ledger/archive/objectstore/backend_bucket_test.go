@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"net/url"
@@ -57,4 +58,21 @@ func TestTransferTimeoutEndsAStalledTransferButNotASlowOne(t *testing.T) {
 			require.ErrorIs(t, err, expected)
 		}
 	})
+}
+
+func TestOnlyAnS3ListingShowsThatADirectoryIsEmpty(t *testing.T) {
+	for body, expected := range map[string]error{
+		xml.Header + `<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/"></ListBucketResult>`: nil,
+		"<html><body>Down for maintenance</body></html>":                                                     ErrUnreachable,
+		"<Error><Code>InternalError</Code></Error>":                                                          ErrUnreachable,
+		"": ErrUnreachable,
+	} {
+		settings := Settings{Region: "test", Bucket: "history", AccessKeyID: "key", SecretAccessKey: "secret"}
+		backend, err := newBackendWithTransport(settings, &url.URL{Scheme: "http", Host: "127.0.0.1"}, slowTransport{content: []byte(body)})
+		require.NoError(t, err)
+		_, err = backend.ListNames(t.Context(), "tail", "")
+		require.ErrorIs(t, err, expected, body)
+		_, err = backend.ListDirectories(t.Context())
+		require.ErrorIs(t, err, expected, body)
+	}
 }
