@@ -33,13 +33,18 @@ func addRemovalFlags(cmd *cobra.Command) {
 type removalRefusal struct{ error }
 
 // removeMember repeats a refused removal for removalRetryTimeout, or for --timeout if that is shorter.
+// It succeeds if name is no member afterwards, because the ledger refuses to remove a non-member, also in a retry.
 func removeMember(ctx context.Context, cmd *cobra.Command, exchange *client.Client, name string) error {
 	check, err := newFileCheck(cmd)
 	if err != nil {
 		return err
 	}
 	waitErr := pollUntilDone(ctx, min(removalRetryTimeout, check.deadline.Sub(check.startTime)), func() (bool, error) {
-		err = attemptRemoval(ctx, cmd, exchange, name, check)
+		if err = attemptRemoval(ctx, cmd, exchange, name, check); err != nil {
+			if names, listErr := exchange.ListMemberNames(ctx); listErr == nil && !slices.Contains(names, name) {
+				err = nil
+			}
+		}
 		_, isRefused := errors.AsType[removalRefusal](err)
 		return !isRefused && !client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_INVALID_ARGUMENT), nil
 	})

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,8 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func newVoterRecord(name command.UserText, isDiskReserved bool) MemberRecord {
@@ -39,4 +44,20 @@ func TestOneStalledPollDoesNotUseUpTheTimeout(t *testing.T) {
 		}))
 		require.InDelta(t, 4, time.Since(resumeTime).Seconds(), 0.3)
 	})
+}
+
+func TestRemovalOfANonMemberIsNotRepeated(t *testing.T) {
+	started := clustertest.StartCluster(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	credential, err := started.LoadCredential(pki.RoleOperator)
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	exchange := clustertest.NewClient(t, started.Description, client.Options{Credential: &credential, Observer: func(attempt client.Attempt) {
+		if attempt.Operation == "RemoveMember" && attempt.Number == 1 {
+			requestCount.Add(1)
+		}
+	}})
+	cmd := newMemberRemoveCommand()
+	cmd.Flags().Duration(command.TimeoutFlag, time.Minute, "")
+	require.NoError(t, removeMember(t.Context(), cmd, exchange, "ledger-9"))
+	require.EqualValues(t, 1, requestCount.Load())
 }

@@ -27,7 +27,7 @@ The removal of a healthy voter must also leave a healthy majority, as in 'member
 				return err
 			}
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
-				// The ledger accepts the removal of a non-member, because a retry looks the same.
+				// removeMember accepts a non-member, because a retry looks the same.
 				status, err := exchange.GetClusterStatus(ctx)
 				if err != nil {
 					return err

@@ -96,17 +96,12 @@ func (r *rotation) checkClusterVersion(ctx context.Context) error {
 	return err
 }
 
-// removeMember succeeds if the target is no member afterwards. An earlier release refuses to remove a non-member, also in a retry.
+// removeMember succeeds if the target is no member afterwards.
 func (r *rotation) removeMember(ctx context.Context) error {
 	if r.target.Role != pki.RoleLedger || r.target.Name == "" {
 		return nil
 	}
-	removalErr := removeMember(ctx, r.cmd, r.exchange, r.target.Name)
-	names, err := r.exchange.ListMemberNames(ctx)
-	if slices.Contains(names, r.target.Name) {
-		return removalErr
-	}
-	return err
+	return removeMember(ctx, r.cmd, r.exchange, r.target.Name)
 }
 
 // saveResult also takes over the rotations that other copies of the cluster directory have made.

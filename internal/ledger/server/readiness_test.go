@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func TestReplicaAtItsReserveIsNotReadyWhileAMajorityHasSpace(t *testing.T) {
@@ -39,4 +41,13 @@ func TestReplicaAtItsReserveIsNotReadyWhileAMajorityHasSpace(t *testing.T) {
 	waitForReadiness("only the reserve for consent writes is free")
 	c.areDisksReserved[1].Store(true)
 	waitForReadiness("ok")
+}
+
+func TestKnownBugRemovalLeavesNoMajorityWithDiskSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.areDisksReserved[2].Store(true)
+	c.waitUntil(func() bool { return c.getReplicaStatus(2).GetDiskReserved() })
+	// If the procedure now refuses the removal, update removal-leaves-unhealthy-majority.md.
+	callWithRetries(c, c.connectAs(pki.RoleOperator, 0).RemoveMember, &fedfencev1.RemoveMemberRequest{Name: "ledger-1"})
 }
