@@ -72,6 +72,7 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	}
 	listStudies := func() {
 		clustertest.RequireOutput(t, installedDirectory, "study", "list", "--credential", filepath.Join(e.Directory, "credentials", "researcher.pem"))
+		clustertest.RequireOutput(t, installedDirectory, "study", "list")
 	}
 	website, err := portal.New(original, portalListPath)
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// NoRole is the role of patients and of public calls, which need no credential.
+// NoRole is the role of public calls, which need no credential.
 const NoRole pki.Role = ""
 
 // AddRemoteFlags defines --json and --timeout on a command that calls the ledger, and on its subcommands.
@@ -38,6 +38,15 @@ func RunWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, 
 		return RunWithCredential(cmd, "", run)
 	}
 	return RunWithCredential(cmd, getCredentialPath(cmd, role), run)
+}
+
+// RunAsPatient is RunWithClient with NoRole and without the staff's server list, which would override the one beside the patient's file.
+func RunAsPatient(cmd *cobra.Command, run func(context.Context, *client.Client) error) error {
+	description, err := ReadClusterFile(cmd)
+	if err != nil {
+		return err
+	}
+	return runWithServers(cmd, description, "", "", run)
 }
 
 // FetchWithClient is runWithClient for a function with a result.
@@ -59,12 +68,12 @@ func RunWithCredential(cmd *cobra.Command, credentialPath string, run func(conte
 	if err != nil {
 		return err
 	}
-	return runWithServers(cmd, description, credentialPath, "", run)
+	return runWithServers(cmd, description, credentialPath, getStaffServerListPath(cmd, client.ApplyStoredStatement(description, "")), run)
 }
 
 // RunWithCluster is RunWithClient with description in place of the cluster file.
 func RunWithCluster(cmd *cobra.Command, description *protocol.Cluster, role pki.Role, run func(context.Context, *client.Client) error) error {
-	return runWithServers(cmd, description, getCredentialPath(cmd, role), "", run)
+	return runWithServers(cmd, description, getCredentialPath(cmd, role), getStaffServerListPath(cmd, description), run)
 }
 
 // RunWithServerList is RunWithClient with that client.Options.ServerListPath.
@@ -73,7 +82,7 @@ func RunWithServerList(cmd *cobra.Command, role pki.Role, serverListPath string,
 	if err != nil {
 		return err
 	}
-	return runWithServers(cmd, description, getCredentialPath(cmd, role), serverListPath, run)
+	return runWithServers(cmd, description, getCredentialPath(cmd, role), cmp.Or(serverListPath, getStaffServerListPath(cmd, description)), run)
 }
 
 func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentialPath, serverListPath string, run func(context.Context, *client.Client) error) error {
@@ -85,7 +94,6 @@ func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentia
 	defer cancel(nil)
 	options := client.Options{Connections: client.Pooled, Observer: observeAttempt, WriteWaitTimeout: timeout, ServerListPath: serverListPath}
 	if credentialPath != "" {
-		options.ServerListPath = cmp.Or(serverListPath, getStaffServerListPath(cmd, description))
 		credential, err := LoadCredentialFile(cmd, credentialPath)
 		if errors.Is(err, fs.ErrNotExist) && cmd.Flags().Lookup(CredentialFlag) != nil && !cmd.Flags().Changed(CredentialFlag) {
 			return fmt.Errorf("%w: name your own credential with --%s", err, CredentialFlag)

@@ -39,7 +39,7 @@ of its devices, and only the patient can grant it again.
 			if err != nil {
 				return err
 			}
-			return command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
+			return command.RunAsPatient(cmd, func(ctx context.Context, exchange *client.Client) error {
 				defer pruneSampleStore(exchange, device, arguments[0])
 				return revokeAsDevice(ctx, cmd, exchange, device, arguments[1:])
 			})

@@ -66,7 +66,7 @@ func runWithPatient(cmd *cobra.Command, path string, run func(context.Context, *
 	if err != nil {
 		return err
 	}
-	return command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
+	return command.RunAsPatient(cmd, func(ctx context.Context, exchange *client.Client) error {
 		patient, err := loaded.NewPatient(exchange)
 		if err != nil {
 			return err

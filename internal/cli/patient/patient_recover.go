@@ -37,7 +37,7 @@ which keeps it out of the shell's history.`,
 			if err != nil {
 				return err
 			}
-			if err := command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
+			if err := command.RunAsPatient(cmd, func(ctx context.Context, exchange *client.Client) error {
 				return recoverIdentity(ctx, cmd, exchange, code, path)
 			}); err != nil {
 				return err

@@ -33,7 +33,7 @@ func RunWithSubject(cmd *cobra.Command, arguments []string, run func(context.Con
 		if err != nil {
 			return err
 		}
-		return command.RunWithClient(cmd, command.NoRole, func(ctx context.Context, exchange *client.Client) error {
+		return command.RunAsPatient(cmd, func(ctx context.Context, exchange *client.Client) error {
 			patient, err := loaded.NewPatient(exchange)
 			if err != nil {
 				return err
