@@ -61,3 +61,15 @@ If the first result's bucket is readable but full, **the second restore fails**,
 | An upload on a slow link | A model of 6 MiB needed 94 s for each upload. Three of six uploads ended early, for a cause that was not determined. The archive was attached and verified after 200 s. |
 
 In one further run the proxy hid records along with the heartbeat, by mistake. It was repeated.
+
+## After the fixes
+
+The author of the fixes repeated the tester's scripts, once each.
+
+| Case | Result |
+| --- | --- |
+| [A proxy's page in place of listings](../bugs/proxy-page-is-empty-listing.md) | The whole log was restored at every starting point, with and without `--accept-damage`, as with status 503. |
+| [A mistaken `--discard`](../bugs/discard-ignores-served-successor.md), with another bucket and with the same one | Refused. |
+| [The first result's bucket is full](../bugs/successor-bucket-blocks-restore.md) | The second restore warned, and succeeded in 26 s. |
+| That bucket never answers | It warned, and succeeded in 44 s. |
+| That bucket is healthy | It was refused while the first result ran. Otherwise it succeeded in 6 s, and that result's replica exited. |
