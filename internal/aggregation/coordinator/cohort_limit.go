@@ -50,7 +50,7 @@ type cohortLimit struct {
 	isProbing bool
 	// probeArrivalFraction is the medianArrivalFraction of the round before the last probe, or 0 before the first probe.
 	probeArrivalFraction float64
-	// probeAcceptedCount is the acceptedCount of the round before the current probe.
+	// probeAcceptedCount is the acceptedCount of the round before the last probe.
 	probeAcceptedCount uint32
 	// successCount counts the rounds since the last overload or probe.
 	successCount int
@@ -79,9 +79,10 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 	}
 	hasFailed := outcome.acceptedCount < config.GetMinContributorCount()
 	hasLostMost, isLate := 2*outcome.acceptedCount < outcome.selectedCount, outcome.medianArrivalFraction > targetArrivalFraction
-	isOverloaded := 5*outcome.unfinishedCount >= max(outcome.selectedCount, 1) && (hasFailed && (hasLostMost || isLate) || hasLostMost && isLate)
+	// The few updates of an overloaded probe can arrive early, before the link is full.
+	isOverloaded := 5*outcome.unfinishedCount >= max(outcome.selectedCount, 1) && (hasFailed && (hasLostMost || isLate) || hasLostMost && (isLate || l.isProbing))
 	selectedCount, smallestSize := float64(outcome.selectedCount), float64(getSmallestCohortSize(config))
-	next := cohortLimit{size: l.size, probeArrivalFraction: l.probeArrivalFraction, backoffExponent: l.backoffExponent}
+	next := cohortLimit{size: l.size, probeArrivalFraction: l.probeArrivalFraction, probeAcceptedCount: l.probeAcceptedCount, backoffExponent: l.backoffExponent}
 	switch {
 	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize || outcome.unfinishedCount < minUnfinishedCount):
 	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
@@ -96,7 +97,9 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 			next.backoffExponent = 0
 		}
 		next.successCount = l.successCount + 1
-		if l.probeArrivalFraction == 0 || outcome.medianArrivalFraction < l.probeArrivalFraction || next.successCount == probeRoundInterval {
+		// The loss of the latest updates also lowers the median.
+		isFaster := outcome.medianArrivalFraction < l.probeArrivalFraction && outcome.acceptedCount >= l.probeAcceptedCount
+		if l.probeArrivalFraction == 0 || isFaster || next.successCount == probeRoundInterval {
 			next.isProbing, next.probeArrivalFraction, next.probeAcceptedCount = true, outcome.medianArrivalFraction, outcome.acceptedCount
 		}
 	case hasFailed && selectedCount <= smallestSize:

@@ -187,3 +187,22 @@ func TestQueriesDoNotRenewTheCohortLimit(t *testing.T) {
 	cohortSizes, _ := e.runRounds(1)
 	require.Equal(t, []int{linkCohortSize}, cohortSizes)
 }
+
+// The few updates of an overloaded round can be those of its first devices, which arrive before the link is full.
+func TestProbeWithFewEarlyUpdatesKeepsTheLimit(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: 10}
+	probe := cohortLimit{size: 40}.applyOutcome(config, roundOutcome{selectedCount: 40, acceptedCount: 40, medianArrivalFraction: 0.8})
+	outcome := roundOutcome{selectedCount: linkCohortSize, acceptedCount: 12, unfinishedCount: 88, medianArrivalFraction: 0.6}
+	require.EqualValues(t, 40, probe.applyOutcome(config, outcome).getCohortSize(config))
+	outcome.unfinishedCount = 0
+	require.EqualValues(t, linkCohortSize, probe.applyOutcome(config, outcome).getCohortSize(config), "dropouts")
+}
+
+func TestEarlierMedianOfFewerUpdatesStartsNoProbe(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: linkCohortSize, MinContributorCount: 10}
+	limit := cohortLimit{size: 43}.applyOutcome(config, roundOutcome{selectedCount: 43, acceptedCount: 41, unfinishedCount: 2, medianArrivalFraction: 0.9})
+	limit = limit.applyOutcome(config, roundOutcome{selectedCount: linkCohortSize, acceptedCount: 8, unfinishedCount: 92, medianArrivalFraction: 1})
+	limit = limit.applyOutcome(config, roundOutcome{selectedCount: 43, acceptedCount: 36, unfinishedCount: 7, medianArrivalFraction: 0.8})
+	require.False(t, limit.isProbing)
+	require.True(t, limit.applyOutcome(config, roundOutcome{selectedCount: 44, acceptedCount: 44, medianArrivalFraction: 0.8}).isProbing)
+}
