@@ -6,6 +6,7 @@ The faults were FIFOs, links to `/dev/full`, overwritten and removed files, and 
 
 Two mechanisms cover them. I/O that a server can continue without goes through `ioqueue`, which bounds the caller's wait.
 I/O that it needs is under `watchdog`, which takes the node out of service until the operation returns. An exit would lose an aggregator's updates, and would not repair a disk.
+For an aggregator that was [later undone](../bugs/spill-stall-aborts-other-studies.md), so the stalled spill files below show the undone design.
 
 "No effect" means full cohorts at the usual interval. **Bold** cells hung before the fixes.
 

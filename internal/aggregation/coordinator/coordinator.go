@@ -169,6 +169,7 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 			d.acquiredRound, d.acquiredAt = round.GetNumber()+1, d.config.Environment.ReadClock()
 		}
 	case !roundIsOpen && timeMs < schedule.GetNextOpenTime(study):
+		d.failureStartTime = time.Time{}
 		return convertWait(schedule.GetNextOpenTime(study) - timeMs)
 	case !roundIsOpen:
 		d.startQuota(study, round.GetNumber()+1)
@@ -177,6 +178,7 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 		}})
 	case timeMs < round.GetCloseTimeMs():
 		if err = d.prepareNoise(study); err == nil {
+			d.failureStartTime = time.Time{}
 			timeMs, _ = v.GetTime(d.config.Environment.ReadClock())
 			return convertWait(max(round.GetCloseTimeMs()-timeMs, 0))
 		}

@@ -75,3 +75,23 @@ func TestStudyIsDeclinedOnlyIfItsCoordinatorMakesNoProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForARoundsDeadlineEndsASeriesOfFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := view.New()
+		study := &fedfencev1.Study{
+			Id: 1, Coordinator: "self", State: fedfencev1.StudyState_STUDY_STATE_ACTIVE, ReviewState: fedfencev1.ReviewState_REVIEW_STATE_APPROVED,
+			LastRound: &fedfencev1.Round{Number: 1, State: fedfencev1.RoundState_ROUND_STATE_OPEN, CloseTimeMs: time.Now().Add(time.Hour).UnixMilli()},
+		}
+		require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{SnapshotStart: true, Position: new(uint64(1)), Studies: []*fedfencev1.Study{study}}))
+		c := New(Config{Name: "self", View: v, Environment: delayedLedger{}, Logger: slog.New(slog.DiscardHandler)})
+		driver := c.NewDriver(1)
+		// The commit that opened the round had an unknown outcome.
+		driver.recordStepResult(study, time.Now(), errors.New("reset"))
+		time.Sleep(2 * stepFailureTimeout)
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, TimeMs: time.Now().UnixMilli()}, time.Now(), time.Now())
+		driver.RunStep(t.Context())
+		driver.recordStepResult(study, time.Now(), localError{errors.New("fetch failed")})
+		require.Empty(t, c.NewPresence().GetDeclinedStudyIds())
+	})
+}

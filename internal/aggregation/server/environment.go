@@ -179,7 +179,6 @@ func (e *environment) CollectShares(ctx context.Context, calls []coordinator.Col
 			collectContext, stop := node.WithProgressTimeout(ctx, call.Timeout)
 			defer stop()
 			go e.watchSubtractions(ctx, call, func() { node.RecordProgress(collectContext) })
-			defer e.watchUncanceledCall(collectContext, "the collection of a share")()
 			response, err := e.peers.getClient(call.Peer).Collect(collectContext, call.Request)
 			if e.probes.recordCall(call.Peer.Name, err); err != nil && call.Peer.IsReady() {
 				e.config.Logger.Warn("aggregator left out of a round", "aggregator", call.Peer.Name,

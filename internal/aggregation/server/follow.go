@@ -47,6 +47,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			timer.Reset(retryDelay - time.Since(latestStartTime))
 		case <-timer.C:
 			isRequested = false
+			s.logBlockedOperations()
 			request := s.newHeartbeatRequest()
 			r := result{startTime: time.Now(), hasPresence: request.Presence != nil}
 			// Without an answer for this long, the ledger is not merely slow, and more calls would not help.
@@ -69,9 +70,6 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			case r.err != nil:
 			case s.updateDuplicateState(r.response):
 				// Without a confirmation the view becomes stale, which stops all admission and coordination.
-				delay = view.HeartbeatInterval
-			case s.updateWithdrawal():
-				s.applyTrust(r.response)
 				delay = view.HeartbeatInterval
 			case r.requestedAt.After(confirmedAt):
 				confirmedAt = r.requestedAt

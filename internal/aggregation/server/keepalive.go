@@ -102,7 +102,7 @@ func (s *server) sendKeepalives(ctx context.Context) {
 	for _, target := range s.environment.probes.selectTargets(targets) {
 		calls.Go(func() { s.probeNode(ctx, target) })
 	}
-	// An aggregator with a blocked disk is not ready, but keeps its updates. A publication that lacks them waits while it answers.
+	// An aggregator whose heartbeats fail is not ready, but keeps its updates. A publication that lacks them waits while it answers.
 	for _, peer := range presence.Aggregators {
 		if !peer.IsReady() && peer.Name != s.config.Name && min(peer.GetSilence(), time.Since(s.links.GetActivityTime(peer.Name))) < coordinator.HolderSilenceTimeout {
 			calls.Go(func() {

@@ -70,7 +70,7 @@ type server struct {
 	links       node.LinkHealth
 	streams     mirrorStreams
 	watchdog    *watchdog.Watchdog
-	isWithdrawn bool
+	isBlocked   bool
 	// quorumReadRequests has capacity 1.
 	quorumReadRequests chan struct{}
 }
@@ -203,7 +203,7 @@ func serveNode(ctx context.Context, config *node.Config, options Options, device
 	return errors.Join(peerServer.Close(), tasks.Wait())
 }
 
-// checkReadiness fails while the aggregator refuses all devices or no coordinator knows of it.
+// checkReadiness fails while the aggregator refuses all devices, a round waits for its disk, or no coordinator knows of it.
 func (s *server) checkReadiness() error {
 	if s.duplicate.isIdle.Load() {
 		return errDuplicate
