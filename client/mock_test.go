@@ -70,14 +70,18 @@ type mockExchange struct {
 	appointment   protocol.Appointment
 	grantPosition uint64
 	refusalCode   protocol.RefusalCode
+	// Without repeatsRound, each selection is for a round with a later deadline.
+	repeatsRound bool
 }
 
 type receivedCheckIn struct {
 	hasToken, resumed bool
 }
 
-func startMockExchange(t testing.TB) *mockExchange {
-	nodes := nodetest.NewCluster(t, 3, 2)
+func startMockExchange(t testing.TB) *mockExchange { return startMockExchangeWithAggregators(t, 2) }
+
+func startMockExchangeWithAggregators(t testing.TB, aggregatorCount int) *mockExchange {
+	nodes := nodetest.NewCluster(t, 3, aggregatorCount)
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{2}}}, []float32{1, 2}, nil)
 	require.NoError(t, err)
 	m := &mockExchange{
@@ -254,6 +258,9 @@ func (m *mockExchange) handleSession(writer http.ResponseWriter, request *http.R
 		if study.IsDue {
 			reply.Outcomes = append(reply.Outcomes, outcome)
 		}
+	}
+	if !m.repeatsRound {
+		m.task.CloseTimeMs++
 	}
 	response := reply.Append(nil)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))

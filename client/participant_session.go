@@ -326,6 +326,23 @@ func (s *participantSession[F]) HandleScheduleChange() {
 	}
 }
 
+// recordSelectedRound returns a refusal if an earlier turn had the round of selection, which may be nil. That follows
+// the early check-in after a step of the wall clock. With untilOutcome, the caller has asked for this turn.
+func (s *participantSession[F]) recordSelectedRound(selection *Selection) (err error) {
+	if selection == nil {
+		return nil
+	}
+	s.session.updateSchedule(func(state *scheduleState) {
+		study, round := state.addStudy(selection.Study), roundID{selection.Round, selection.CloseTimeMs}
+		if study.SelectedRound == round && s.mode != untilOutcome {
+			err = &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the device has had its turn in this round", Appointment: &selection.Appointment}
+		}
+		study.SelectedRound = round
+	})
+	s.isUnsaved.Store(true)
+	return err
+}
+
 func (s *participantSession[F]) HandleResult(result CheckInResult) {
 	s.isUnsaved.Store(true)
 	if s.mode == untilOutcome && !transport.IsRefusal(result.Err, protocol.CodeNoOpenRound) {
@@ -335,9 +352,12 @@ func (s *participantSession[F]) HandleResult(result CheckInResult) {
 		}
 	}
 	s.startTask(func() {
+		err := s.recordSelectedRound(result.Selection)
 		s.reportError(s.saveState(false))
 		outcome := Outcome{Study: result.Study, Mandate: result.Mandate, CheckInAttempts: result.Attempts}
-		err := s.runTurn(result, &outcome)
+		if err == nil {
+			err = s.runTurn(result, &outcome)
+		}
 		s.session.updateSchedule(func(state *scheduleState) {
 			if outcome.NextCheckIn = state.addStudy(result.Study).CheckInTime; errors.Is(err, ErrBudgetExhausted) {
 				state.ExhaustedPositions = append(slices.Clip(state.ExhaustedPositions), result.Position)

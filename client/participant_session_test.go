@@ -148,6 +148,27 @@ func TestScheduleSurvivesAClockStepAndADamagedFile(t *testing.T) {
 	p.requireCounts(4, 4)
 }
 
+func TestClockStepDoesNotRepeatARound(t *testing.T) {
+	t.Parallel()
+	p := newTestPhone(t)
+	p.joinStudy(1)
+	p.mock.runLocked(func() { p.mock.repeatsRound = true })
+	p.runSessionAfter(0, trainConstant)
+	p.runSessionAfter(20*time.Minute, trainConstant)
+	spending := mustSucceed(os.ReadFile(p.getStatePath() + ".spent"))
+	for _, clockStep := range []time.Duration{-time.Hour, 2 * time.Hour} {
+		require.InDelta(t, 60, p.runSessionAfter(clockStep, trainConstant).Minutes(), 5)
+	}
+	p.mock.runLocked(func() { require.Len(t, p.mock.checkIns, 3) })
+	p.requireCounts(1, 3)
+	require.Equal(t, spending, mustSucceed(os.ReadFile(p.getStatePath()+".spent")))
+
+	// A restored ledger reuses the round's number.
+	p.mock.runLocked(func() { p.mock.task.CloseTimeMs++ })
+	p.runSessionAfter(time.Hour, trainConstant)
+	p.requireCounts(2, 3)
+}
+
 func TestDeviceWhoseClockResetsAtEachBootKeepsTraining(t *testing.T) {
 	t.Parallel()
 	p := newTestPhone(t)

@@ -120,10 +120,18 @@ type studySchedule struct {
 	NoRoundCount uint32 `json:"no_round_count,omitempty"`
 	// UncoveredCount counts those with protocol.CodeNotCovered.
 	UncoveredCount uint32 `json:"uncovered_count,omitempty"`
+	// SelectedRound is the latest round for which a Participant has started a turn.
+	SelectedRound roundID `json:"selected_round,omitzero"`
 
 	// isRequested is set while a request names the study, and isSelected from a selection until its upload.
 	isRequested, isSelected, isOffline, isSkipped bool
 	mandateIndex                                  uint32
+}
+
+// roundID includes the upload deadline, because a restore reuses numbers.
+type roundID struct {
+	Number      uint64 `json:"number"`
+	CloseTimeMs int64  `json:"close_time_ms"`
 }
 
 func (s *studySchedule) isBusy() bool { return s.isRequested || s.isSelected }

@@ -60,10 +60,11 @@ def build_participant(patient, study, fit=lambda parameters, config: (parameters
     return serve_client(patient, study, SimpleNamespace(fit=fit))
 
 
+@pytest.mark.parametrize("resumes_sessions", [False, True])
 def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(
-    cluster, identity_file, request_log, monkeypatch
+    cluster, identity_file, request_log, monkeypatch, resumes_sessions
 ):
-    monkeypatch.setattr("fedfence.connection._RESUMES_SESSIONS", True)
+    monkeypatch.setattr("fedfence.connection._RESUMES_SESSIONS", resumes_sessions)
     initial = {"weight": np.ones((2, 3)), "bias": np.zeros(2)}
     adam = {"learning_rate": 0.5, "beta1": 0.5, "beta2": 0.75, "tau": 0.1}
     study = cluster.create_study(initial, server_optimizer="fedadam", fedadam=adam)
@@ -85,7 +86,7 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(
     assert outcome.norm_ratio == pytest.approx(0.2 * 2**0.5)
     assert run_round(participant).round > outcome.round
     check_in, upload = request_log[-2:]
-    assert check_in.is_resumed
+    assert check_in.is_resumed == resumes_sessions
     assert check_in.socket is upload.socket
     assert check_in.has_token
 

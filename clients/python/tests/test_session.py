@@ -91,15 +91,18 @@ def test_next_session_continues_from_the_files(cluster, patient, device_file, re
     # A clock that resets at each boot would never reach the appointment, so a step back causes one early check-in.
     wall_time = time.time() - 86_400
     monkeypatch.setattr(time, "time", lambda: wall_time)
-    run_session()
-    assert {request.path for request in request_log if not request.upload} == {"/v3/session", MANDATES_PATH}
+    early_delay_seconds = run_session()
+    assert sorted((request.path, bool(request.upload)) for request in request_log) == [
+        (MANDATES_PATH, False),
+        ("/v3/session", False),
+    ]
+    assert early_delay_seconds > 1800
     delay_seconds = run_session()
-    assert (delay_seconds > 0, request_log) == (True, [])
+    assert (delay_seconds, request_log) == (pytest.approx(early_delay_seconds, abs=TIMEOUT_SECONDS), [])
     monkeypatch.setattr(time, "time", lambda: wall_time + delay_seconds + TIMEOUT_SECONDS)
     run_session()
-    assert [(request.path, request.has_token) for request in request_log if not request.upload] == [
-        ("/v3/session", True)
-    ]
+    # The round has not changed, so no upload follows.
+    assert [(request.path, request.has_token) for request in request_log] == [("/v3/session", True)]
 
     device_file.with_suffix(".json.schedule").write_text("[")
     run_session()

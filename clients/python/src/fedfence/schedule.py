@@ -34,6 +34,8 @@ class StudySchedule:
     no_round_count: int = 0
     # Set from a declined turn until the next appointment. The link is then full, so one decline ends a check-in.
     was_declined: bool = False
+    # NUMBER/CLOSE_TIME_MS of the latest round that selected the device. A restore reuses numbers.
+    selected_round: str = ""
 
     @property
     def is_standby(self) -> bool:

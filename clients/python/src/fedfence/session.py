@@ -78,7 +78,13 @@ class Session:
             study = previous_studies.get(study_id) or StudySchedule(0, Appointment(), 0)
             if study.position != mandate.position:
                 appointment = Appointment(round_ms=mandate.round_ms, proof=study.appointment.proof)
-                study = StudySchedule(mandate.position, appointment, time.monotonic(), work_seconds=study.work_seconds)
+                study = StudySchedule(
+                    mandate.position,
+                    appointment,
+                    time.monotonic(),
+                    work_seconds=study.work_seconds,
+                    selected_round=study.selected_round,
+                )
                 # A device with less than a round left comes at once, and any other within a third of its window.
                 if (round_count := (self._deadline - study.check_in_time) / study.round_seconds) > 1:
                     study.check_in_time += study.draw_start_delay(mandate.index) * min(1, round_count / 3)
@@ -266,8 +272,14 @@ class Session:
         else:
             study.abandon_appointment(reply_time)
         if isinstance(answer, Selection):
-            self.selected_ids.add(study_id)
             study.uncovered_count = study.no_round_count = 0
+            round_id = f"{answer.assignment.round}/{answer.assignment.close_time_ms}"
+            if round_id == study.selected_round:
+                # The check-in was early, as after a step of the wall clock.
+                answer = RefusalError("not_due", "the device has had its turn in this round")
+            else:
+                study.selected_round = round_id
+                self.selected_ids.add(study_id)
         checks = study.record_refusal(answer.code) if isinstance(answer, RefusalError) else (False, False)
         self.results.append(CheckInResult(self._memberships[study_id][0], answer, *checks))
 

@@ -47,6 +47,7 @@ from fedfence.watchdog import upload_orphaned_zeros
 
 # After this time, a device looks again for its first record, or resends a pending revocation.
 _LOCAL_RETRY_SECONDS = 15
+_ZEROS_RETRY_SECONDS = 2
 _WAITING_REFUSALS = ("no_open_round", "not_due")
 _ROUTINE_REFUSALS = ("cohort_full", "round_closed")
 
@@ -109,6 +110,8 @@ class SessionLoop:
         self._turns: dict[Future[Contribution], _Turn] = {}
         self._revocation: Future[Any] | None = None
         self._revocation_time = -math.inf
+        # When to send the zeros of a crashed turn again. It is infinite if there are none.
+        self._zeros_retry_time = math.inf
         self._background_read: Future[None] | None = None
         # The mandate_read_time at which _background_read started.
         self._started_read_time = -math.inf
@@ -138,7 +141,8 @@ class SessionLoop:
         if self._patient.has_pending_revocations():
             return time.monotonic()
         check_in_times = [study.check_in_time for study in self._schedule.studies.values()]
-        return min([self._schedule.mandate_read_time, *check_in_times, *self._readiness_times.values()])
+        retry_times = [self._zeros_retry_time, *self._readiness_times.values()]
+        return min([self._schedule.mandate_read_time, *check_in_times, *retry_times])
 
     def run_rounds(self) -> None:
         self._request_mandates()
@@ -178,7 +182,7 @@ class SessionLoop:
             with suppress(_StopError):
                 # The upload's retries must not delay a pending revocation.
                 self._resend_revocations()
-                upload_orphaned_zeros(self._patient, self._session.device, self._check_stop)
+                self._send_orphaned_zeros()
                 while self._outcome is None and self._run_step(end_time, ends_when_idle):
                     self._check_stop()
             # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.
@@ -202,6 +206,12 @@ class SessionLoop:
                 self._statuses.start_due_report(end_time)
                 self._statuses.wait_for_report()
             self._save_schedule()
+
+    def _send_orphaned_zeros(self) -> None:
+        # The stop event may interrupt the upload.
+        self._zeros_retry_time = time.monotonic()
+        has_unsent = upload_orphaned_zeros(self._patient, self._session.device, self._check_stop)
+        self._zeros_retry_time = time.monotonic() + _ZEROS_RETRY_SECONDS if has_unsent else math.inf
 
     def _check_replaced_key(self) -> None:
         """The app must tell the patient, and no later session has this error."""
@@ -254,9 +264,15 @@ class SessionLoop:
         if check_in_time <= now:
             session.send_check_in(end_time, self._check_stop)
             return True
+        # The retries must not delay a turn's upload. A session without a timeout leaves them to the next one.
+        defers_zeros = self._turns or (ends_when_idle and end_time == math.inf)
+        zeros_time = math.inf if defers_zeros else self._zeros_retry_time
+        if zeros_time <= now:
+            self._send_orphaned_zeros()
+            return True
         session.close_unneeded_connection()
         read_time = math.inf if self._background_read else self._schedule.mandate_read_time
-        next_time = min(check_in_time, read_time, end_time)
+        next_time = min(check_in_time, read_time, zeros_time, end_time)
         tasks: list[Future[Any]] = [*self._turns, *filter(None, [self._revocation, self._background_read])]
         if tasks:
             wait(tasks, min(POLL_SECONDS, next_time - now), FIRST_COMPLETED)

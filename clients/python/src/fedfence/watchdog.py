@@ -22,7 +22,7 @@ from fedfence.client import Client
 from fedfence.consent import Mandate
 from fedfence.device import UPLOAD_RETRY_BUDGET, Device
 from fedfence.encoding import JsonObject
-from fedfence.errors import FedfenceError, NoMandateError
+from fedfence.errors import FedfenceError, NoMandateError, UnavailableError
 from fedfence.linked_patient import LinkedPatient
 from fedfence.patient import Patient
 from fedfence.session import Selection
@@ -60,6 +60,7 @@ class Watchdog:
         self._pid: int | None = None
         self._file: IO[bytes] | None = None
         training_deadline, deadline = selection.compute_training_deadline(), selection.compute_upload_deadline()
+        close_time = selection.convert_ledger_time(selection.assignment.close_time_ms)
         job = {
             "module_paths": [str(Path(path).resolve()) for path in sys.path],
             "cluster_file": str(patient.client.cluster_file),
@@ -74,13 +75,13 @@ class Watchdog:
             "start_time": training_deadline - _STARTUP_SECONDS,
             "upload_time": training_deadline + (deadline - training_deadline) / 8,
             "deadline": min(deadline, expiry_time),
-            # A reboot resets the monotonic clock.
-            "wall_deadline": time.time() + min(deadline, expiry_time) - time.monotonic(),
+            # For a later session, which has its own window. A reboot resets the monotonic clock.
+            "wall_deadline": time.time() + min(close_time, expiry_time) - time.monotonic(),
         }
         try:
             self._file = file = _create_job_file(patient.path)
             fcntl.flock(file, fcntl.LOCK_EX)
-            file.writelines([json.dumps(job).encode(), b"\n", upload])
+            file.writelines([json.dumps(job | {"path": file.name}).encode(), b"\n", upload])
             file.seek(0)
             if getattr(sys, "frozen", False) or not sys.executable:
                 raise OSError("sys.executable is not a Python interpreter")
@@ -128,24 +129,43 @@ def upload_zeros(job: JsonObject, upload: bytes) -> int:
     client.directory.restore_servers(job["servers"])
     patient = (LinkedPatient if job["is_linked"] else Patient)(client, job["patient_file"])
     time.sleep(max(0, job["upload_time"] - time.monotonic()))
-    with suppress(FedfenceError):
+    try:
         _send_zeros(patient, Device(client, patient.device_key), job, upload, lambda: None)
-        return 0
-    return 1
+        status = 0
+    except UnavailableError:
+        return 1
+    except FedfenceError:
+        status = 1
+    # After a crash, the file would show that crash until the app's next start.
+    with suppress(OSError):
+        Path(job["path"]).unlink()
+    return status
 
 
-def upload_orphaned_zeros(patient: Patient | LinkedPatient, device: Device, check_stop: Callable[[], None]) -> None:
-    """Send and delete the zeros of each watchdog that has ended together with its app."""
+def upload_orphaned_zeros(patient: Patient | LinkedPatient, device: Device, check_stop: Callable[[], None]) -> bool:
+    """Send the zeros of each watchdog that has ended together with its app, and return whether any remain to be sent.
+
+    A file is deleted after an aggregator's answer, the round's deadline or the mandate's end.
+    """
+    has_unsent = False
     for path in patient.path.parent.glob(f"{glob.escape(patient.path.name)}{_FILE_INFIX}*"):
         with suppress(OSError), path.open("r+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             # stop_process deletes the file before it releases the lock, and the trained update follows.
-            if path.exists():
-                with suppress(FedfenceError, KeyError, ValueError):
-                    job = json.loads(file.readline())
-                    job["deadline"] = time.monotonic() + job["wall_deadline"] - time.time()
-                    _send_zeros(patient, device, job, file.read(), check_stop)
-                path.unlink()
+            if not path.exists():
+                continue
+            try:
+                job = json.loads(file.readline())
+                job["deadline"] = time.monotonic() + job["wall_deadline"] - time.time()
+                _send_zeros(patient, device, job, file.read(), check_stop)
+            except UnavailableError:
+                if time.monotonic() < job["deadline"]:
+                    has_unsent = True
+                    continue
+            except (FedfenceError, KeyError, ValueError):
+                pass
+            path.unlink()
+    return has_unsent
 
 
 def _send_zeros(
