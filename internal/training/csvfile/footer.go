@@ -36,13 +36,24 @@ func (t *Table) checkFooter(lastRows []Row, signed signedColumns) error {
 		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(footer, records, signed) {
 			index = 0
 		} else if !slices.ContainsFunc(footer, func(row Row) bool { return !isFooterLabel(row.cells[0], records) }) {
-			index = slices.IndexFunc(footer, func(row Row) bool { return countLargeSums(row, records, minAddendCount, signed) > 0 })
+			index = slices.IndexFunc(footer, func(row Row) bool {
+				// An empty first cell may be the missing value of a record, whose small numbers match by coincidence.
+				return countLargeSums(row, records, minAddendCount, signed) > 0 || row.cells[0] != "" && sumColumns(records).matchesRow(row)
+			})
 		}
 		if index >= 0 {
 			return fmt.Errorf("line %d: the row has the sums of the rows above: remove the row of totals, or if it is a record, move it up", footer[index].Line)
 		}
 	}
 	return nil
+}
+
+func sumColumns(rows iter.Seq[Row]) *columnSums {
+	sums := &columnSums{}
+	for row := range rows {
+		sums.addRow(row)
+	}
+	return sums
 }
 
 // hasConclusiveSums reports whether the first row of footer has one sum of records with minConclusiveUnitCount, two

@@ -91,7 +91,15 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion, d
 		return nil, err
 	}
 	table, values := newTable(s.listTableColumns()), make([]float64, len(readers))
-	switch err := eligible.ForEachRow(func(row csvfile.Row) error { return table.appendFileRow(row, readers, values) }); {
+	fractions := s.newFractionCheck(readers, decimalSeparator)
+	err = eligible.ForEachRow(func(row csvfile.Row) error {
+		fractions.addRow(row)
+		return table.appendFileRow(row, readers, values)
+	})
+	if err == nil {
+		err = fractions.checkEvidence(source)
+	}
+	switch {
 	case err != nil:
 		return nil, err
 	case table.CountRows()+table.UnlabeledRowCount == 0:

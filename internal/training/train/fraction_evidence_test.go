@@ -1,0 +1,45 @@
+package train
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestSampleRangeDoesNotMakeAFractionOfANumberThatTheFileContradicts(t *testing.T) {
+	const sample = "x,z,y\n2,2,0\n6,6,1\n"
+	for _, c := range []struct{ keys, rows, refusedLine string }{
+		{"", "6;1;0\n9;1;1\n1,200;1;0", "line 4"},
+		{"", "1.200;1;0\n6;1;1", "line 2"},
+		{"", "6.5;1;0\n1,200;1;1", "line 3"},
+		{"", "1,200;2.5;1", "line 2"},
+		{"", "1,200;1;1", ""},
+		{"", "1,200;1;1\n2,345;1;0\nNA;1;0\n-999;1;0", ""},
+		{"", "6;1;0\n1,200;1;1\n0,875;1;1", ""},
+		{"", "6;2.5;0\n1.200;1;1", ""},
+		{"decimal_separator: ','", "6;1;0\n1,200;1;1", ""},
+		{"ranges: {x: [0, 50]}", "6;1;0\n1,200;1;1", ""},
+	} {
+		spec, err := buildSampleSpec(t, sample, c.keys)
+		require.NoError(t, err)
+		_, err = spec.LoadFile(writeFile(t, "x;z;y\n"+c.rows))
+		if c.refusedLine == "" {
+			require.NoError(t, err, c)
+		} else {
+			require.ErrorContains(t, err, c.refusedLine+`: column "x": the separator`, c)
+		}
+	}
+}
+
+func TestIneligibleRowsContradictAFractionButNeedNoEvidence(t *testing.T) {
+	spec, err := buildSampleSpec(t, "x,y\n2,0\n6,1\n", "")
+	require.NoError(t, err)
+	for text, isRefused := range map[string]bool{"x < 5": true, "x > 5": false} {
+		criterion, err := protocol.ParseCriterion(text)
+		require.NoError(t, err)
+		_, err = spec.LoadFile(writeFile(t, "x;y\n6;0\n9;1\n1,200;0"), criterion)
+		require.Equal(t, isRefused, err != nil, "%s: %v", text, err)
+	}
+}
