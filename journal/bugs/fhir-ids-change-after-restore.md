@@ -1,6 +1,6 @@
 # A restore changes every FHIR Consent ID
 
-- **Status:** not a bug
+- **Status:** open after an incomplete log, as `TestNamespaceChangesOnlyWithAnIncompleteRestore` shows. [A complete one keeps the IDs](complete-restore-changes-fhir-ids.md)
 - **Found by:** a tester, a model, as a lead.
 - **Symptom:** An importer that updates by `id` keeps the old cluster's Consents `active`.
 - **Cause:** The `id` and all identifier systems contain the cluster ID, and a restore creates a new cluster. No document promises IDs that outlast a restore, and each Bundle has the right statuses.

@@ -36,6 +36,7 @@ type Object = map[string]any
 
 // Source is one patient's consent history.
 type Source struct {
+	// Cluster is the result of FindNamespace.
 	Cluster protocol.ClusterID
 	Patient protocol.PatientID
 	// Audit is merged from all pages.
@@ -43,6 +44,19 @@ type Source struct {
 	Studies []*fedfencev1.Study
 	// Receipts holds each grant's receipt, by position. It contains the bytes that the patient signed.
 	Receipts map[uint64]string
+}
+
+// FindNamespace returns the cluster ID in the resource IDs and identifier systems of cluster. It is that of the predecessor
+// after a restore from a complete log. After an incomplete one it is new, because positions and study IDs are assigned again.
+func FindNamespace(cluster *protocol.Cluster) protocol.ClusterID {
+	current := *cluster
+	for _, predecessor := range slices.Backward(cluster.Predecessors) {
+		if !current.LogComplete {
+			break
+		}
+		current = predecessor
+	}
+	return current.ID
 }
 
 // BuildBundle returns a collection with one Consent per mandate.

@@ -193,3 +193,15 @@ func TestConsentNamesTheSignedTermsAndEndsWithItsCoverage(t *testing.T) {
 		require.Equal(t, []any{"ni:///sha-256;f4OxZX_x_FO5LcGBSKHWXfwtSx-j1ncoSt3SABJtkGk"}, selectPath(consent, "policy.uri"))
 	}
 }
+
+func TestNamespaceChangesOnlyWithAnIncompleteRestore(t *testing.T) {
+	cluster := protocol.Cluster{ID: protocol.NewID()}
+	expected := cluster.ID
+	for _, isComplete := range []bool{true, true, false, true, false, false, true} {
+		cluster = protocol.Cluster{ID: protocol.NewID(), LogComplete: isComplete, Predecessors: append(cluster.Predecessors, cluster)}
+		if !isComplete {
+			expected = cluster.ID
+		}
+		require.Equal(t, expected, FindNamespace(&cluster))
+	}
+}

@@ -19,7 +19,7 @@ func newPatientFHIRCommand() *cobra.Command {
 				return err
 			}
 			return RunWithSubject(cmd, arguments, func(ctx context.Context, subject AuditSubject) error {
-				source := fhir.Source{Cluster: description.ID, Patient: subject.ID, Receipts: make(map[uint64]string)}
+				source := fhir.Source{Cluster: fhir.FindNamespace(description), Patient: subject.ID, Receipts: make(map[uint64]string)}
 				if source.Audit, err = subject.GetAudit(ctx); err != nil {
 					return err
 				}
