@@ -20,7 +20,8 @@ func (a *audit) rewindAccount(ctx context.Context) error {
 	if response.Position == a.reader.Position || response.KeyGeneration == 1 && response.ClosureTimeMs == 0 {
 		return nil
 	}
-	return a.scanEvents(response.Position+1, a.reader.Position+1, func(position uint64, event schema.ConsentEvent) error {
+	mayFollowPage := false
+	err := a.scanEvents(response.Position+1, a.reader.Position+1, func(position uint64, event schema.ConsentEvent) error {
 		if event.Study != protocol.AllStudies {
 			return ctx.Err()
 		}
@@ -29,9 +30,33 @@ func (a *audit) rewindAccount(ctx context.Context) error {
 			response.KeyGeneration--
 		}
 		// A repeated closure keeps the time of the first.
-		if closesAccount(record) && record.TimeMs <= response.ClosureTimeMs {
-			response.ClosureTimeMs = 0
-		}
+		mayFollowPage = mayFollowPage || closesAccount(record) && record.TimeMs <= response.ClosureTimeMs
 		return errors.Join(err, ctx.Err())
 	})
+	if err != nil || !mayFollowPage {
+		return err
+	}
+	isClosed, err := a.hasEarlierClosure(ctx)
+	if !isClosed {
+		response.ClosureTimeMs = 0
+	}
+	return err
+}
+
+// hasEarlierClosure reports whether a closure is at or before the audit's position. It reads
+// the patient's earlier records only if that position has the millisecond of the closure.
+func (a *audit) hasEarlierClosure(ctx context.Context) (isClosed bool, err error) {
+	last, err := schema.ReadRecord(a.reader, a.response.Position)
+	if err != nil || last.TimeMs < a.response.ClosureTimeMs {
+		return false, err
+	}
+	err = a.scanEvents(1, a.response.Position+1, func(position uint64, event schema.ConsentEvent) error {
+		if event.Study != protocol.AllStudies {
+			return ctx.Err()
+		}
+		record, err := schema.ReadRecord(a.reader, position)
+		isClosed = isClosed || closesAccount(record)
+		return errors.Join(err, ctx.Err())
+	})
+	return isClosed, err
 }

@@ -44,3 +44,23 @@ func TestClosureThatClusterVersion1IgnoredIsNoneInTheAudit(t *testing.T) {
 	m.closeAccount(t)
 	require.Equal(t, fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR, m.readAudit(t, 0, 0, func() {}).Revocations[0].Kind)
 }
+
+func TestLaterAuditPageKeepsAClosureThatIsRepeatedInItsMillisecond(t *testing.T) {
+	for _, isClosedBeforeFirstPage := range []bool{true, false} {
+		m := newBusyMachine(t)
+		m.upgradeLedger(t)
+		m.timeMs++
+		if m.applyOperations(t, true, m.newRotation(0)); isClosedBeforeFirstPage {
+			m.timeMs--
+			m.closeAccount(t)
+		}
+		first, err := m.ledger.GetAudit(t.Context(), protocol.PatientID{}, 0, 1, nil)
+		require.NoError(t, err)
+		require.Equal(t, isClosedBeforeFirstPage, first.ClosureTimeMs != 0)
+		m.timeMs-- // closeAccount adds a millisecond.
+		m.closeAccount(t)
+		second, err := m.ledger.GetAudit(t.Context(), protocol.PatientID{}, 0, 1, first.NextPageToken)
+		require.NoError(t, err)
+		require.Equal(t, first.ClosureTimeMs, second.ClosureTimeMs)
+	}
+}
