@@ -123,6 +123,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, and refuses models below 512 MiB."
 
+      - alert: FedfenceInodesLow
+        expr: fedfence_ledger_disk_free_inodes < 8192 or predict_linear(fedfence_ledger_disk_free_inodes[6h], 7 * 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has few free inodes, or will have none within a week. It refuses models below 1,024."
+
       - alert: FedfenceCertificateExpiring
         expr: fedfence_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

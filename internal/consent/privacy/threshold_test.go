@@ -62,8 +62,36 @@ func computePublicationProbability(offset, round uint64, excess int) float64 {
 	return 1 - math.Pow(ratio, limit+1)/(1+ratio)
 }
 
-// The observer knows the offset and all other contributors, keeps their number where it learns most, and applies the likelihood
-// ratio test to every round's outcome until the recruit's budget is spent. docs/reference/privacy.md states these limits.
+// measureGuessAccuracy returns the share of right guesses of a recruit's eligibility. The observer knows the offset and all other contributors,
+// keeps their number where it learns most, and applies the likelihood ratio test to every round's outcome until the recruit's budget is spent.
+func measureGuessAccuracy(trialCount uint64, minCount uint32, firstRound, maxVersionCount uint64) float64 {
+	correctCount := 0.0
+	for trial := range trialCount {
+		seed, isEligible := newStudySeed(trial), trial%2 == 1
+		offset := drawOffset(seed, minCount)
+		excess := -1 - int(1.5*float64(offset)/computeTailExponent(firstRound))
+		count, logRatio := uint64(int(uint64(minCount)+offset+trial%2)+excess), 0.0
+		for round, versionCount := firstRound, uint64(0); versionCount < maxVersionCount; round++ {
+			with, without := computePublicationProbability(offset, round, excess+1), computePublicationProbability(offset, round, excess)
+			if count >= DrawThreshold(seed, round, minCount) {
+				versionCount++
+			} else {
+				with, without = 1-with, 1-without
+			}
+			logRatio += math.Log(with / without)
+		}
+		if isEligible == (logRatio > 0) {
+			correctCount++
+		}
+	}
+	return correctCount / float64(trialCount)
+}
+
+func TestKnownBugRoundOutcomesDiscloseEligibilityAtASmallMinimum(t *testing.T) {
+	require.Greater(t, measureGuessAccuracy(100, 20, 1, 35), 0.9, "if outcomes now disclose less, update minimum-contributors-discloses-eligibility.md")
+}
+
+// docs/reference/privacy.md states these limits.
 func TestAllRoundOutcomesTogetherDiscloseTheStatedLimit(t *testing.T) {
 	testprogram.SkipIfShort(t)
 	t.Parallel()
@@ -77,27 +105,9 @@ func TestAllRoundOutcomesTogetherDiscloseTheStatedLimit(t *testing.T) {
 	} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			correctCount := 0.0
-			for trial := range uint64(trialCount) {
-				seed, isEligible := newStudySeed(trial), trial%2 == 1
-				offset := drawOffset(seed, test.minCount)
-				excess := -1 - int(1.5*float64(offset)/computeTailExponent(test.firstRound))
-				count, logRatio := uint64(int(uint64(test.minCount)+offset+trial%2)+excess), 0.0
-				for round, versionCount := test.firstRound, uint64(0); versionCount < test.versionCount; round++ {
-					with, without := computePublicationProbability(offset, round, excess+1), computePublicationProbability(offset, round, excess)
-					if count >= DrawThreshold(seed, round, test.minCount) {
-						versionCount++
-					} else {
-						with, without = 1-with, 1-without
-					}
-					logRatio += math.Log(with / without)
-				}
-				if isEligible == (logRatio > 0) {
-					correctCount++
-				}
-			}
-			t.Logf("%+v: %.1f%% right", test, 100*correctCount/trialCount)
-			require.Less(t, correctCount/trialCount, test.maxAccuracy+3*math.Sqrt(test.maxAccuracy*(1-test.maxAccuracy)/trialCount))
+			accuracy := measureGuessAccuracy(trialCount, test.minCount, test.firstRound, test.versionCount)
+			t.Logf("%+v: %.1f%% right", test, 100*accuracy)
+			require.Less(t, accuracy, test.maxAccuracy+3*math.Sqrt(test.maxAccuracy*(1-test.maxAccuracy)/trialCount))
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -46,6 +47,13 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 			return math.NaN()
 		}
 		return float64(usage.AvailBytes)
+	})
+	addGauge("disk_free_inodes", "Free inodes on the file system of the data directory, or NaN if it has no limit.", func() float64 {
+		usage := storage.GetSystemInodeUsage(dataDirectory)
+		if usage.TotalCount == 0 {
+			return math.NaN()
+		}
+		return float64(usage.FreeCount)
 	})
 	addHistoryGauge := func(name, help string, getCount func(*fedfencev1.ReplicaStatus) uint64) {
 		addGauge(name, help, func() float64 { return float64(getCount(s.history.DescribeHistory(new(fedfencev1.ReplicaStatus)))) })

@@ -136,3 +136,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "'fedfence archive verify' has not succeeded for 35 days, or never has."}
+
+  - name: few inodes fire, and so does a trend to none, but not a stable supply
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_disk_free_inodes{instance="a"}', values: 5000x30}
+      - {series: 'fedfence_ledger_disk_free_inodes{instance="b"}', values: 1000000-200x30}
+      - {series: 'fedfence_ledger_disk_free_inodes{instance="c"}', values: 1000000-1x30}
+      - {series: 'fedfence_ledger_disk_free_inodes{instance="d"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    alert_rule_test:
+      - alertname: FedfenceInodesLow
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has few free inodes, or will have none within a week. It refuses models below 1,024."}
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b has few free inodes, or will have none within a week. It refuses models below 1,024."}

@@ -1,0 +1,48 @@
+package query
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// None of the 20 patients of the category has an event, so no finite estimate exists.
+func TestKnownBugSeparatedFitHasAFiniteIntervalAtADropoutOf30Percent(t *testing.T) {
+	t.Parallel()
+	finiteCount := 0
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 10))
+		devices := drawDevices(random, 400)
+		for i, records := range devices {
+			if records[0][4] = 0; i < 20 {
+				records[0][4], records[0][5] = 1, 0
+			}
+		}
+		fit := runExactFit(t, len(trueSlopes), func() [][][]float64 {
+			random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+			return devices[:280]
+		})
+		if fit.HasConverged && fit.Coefficients[5].Interval != nil {
+			finiteCount++
+		}
+	}
+	t.Logf("%d of 60 fits have a finite interval", finiteCount)
+	require.Positive(t, finiteCount, "if separation is now always found, update separated-fit-converges.md")
+}
+
+func TestKnownBugPrivateIntervalsThatNoiseLetsThroughOftenMissTheTruth(t *testing.T) {
+	t.Parallel()
+	const logOddsRatio, start = -4, -2.8
+	predictor := Variable{Name: "exposed", Categories: []string{"no", "yes"}, Centers: []float64{0.1}, Scales: []float64{0.3}}
+	regression := &Regression{Outcome: eventOutcome, Predictors: []Variable{predictor}, Start: []float64{-1 + 0.1*start, 0.3 * start}}
+	fits := runPrivateFits(t, regression, 5000, func(random *rand.Rand) []float64 {
+		exposed := math.Floor(random.Float64() + 0.1)
+		return []float64{exposed, drawEvent(random, -1+logOddsRatio*exposed)}
+	})
+	missCount, shownCount := countMisses(fits, 1, logOddsRatio)
+	t.Logf("%d of %d fits have an interval, and %d of those miss the truth", shownCount, len(fits), missCount)
+	require.Less(t, shownCount, len(fits)/5, "expected mostly dashes")
+	require.Greater(t, 4*missCount, shownCount, "if these intervals now cover the truth, update strong-category-narrows-private-interval.md")
+}

@@ -1,0 +1,76 @@
+package operations
+
+import (
+	"crypto/tls"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/mirror"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestKnownBugSecondRestoreDoesNotFenceASuccessorThatChangedItsArchive(t *testing.T) {
+	lost, directory := startArchivedExchange(t, 1), t.TempDir()
+	lost.destroyLedgers()
+	lost.killNodes(pki.RoleAggregator)
+	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", t.TempDir(), "--confirm-incomplete")...)...)
+	clustertest.RequireOutput(t, directory, "archive", "configure", "--archive", t.TempDir())
+	options := localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout}
+	first := archivedExchange{exchange: startExchange(t, options)}
+	first.waitForAttachment()
+	require.NoError(t, first.StopNodes())
+	clustertest.RequireOutput(t, t.TempDir(), lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--cluster-id", lost.Description.ID.String(), "--confirm-incomplete")...)...)
+
+	t.Log("if the first successor now refuses to start, update replaced-successor-is-not-fenced.md")
+	startExchange(t, options).enrollPatients(1)
+}
+
+func TestKnownBugAggregatorWithASlowClockAcceptsAnExpiredPeer(t *testing.T) {
+	testprogram.RunInParallel(t)
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
+	slow, correct := e.Description.Aggregators[0], e.Description.Aggregators[1]
+	require.NoError(t, e.KillNode(slow.Name))
+	require.NoError(t, e.RestartWithClockOffset(slow.Name, -time.Hour))
+	require.NoError(t, e.WaitUntilReady(e.Context, slow.Name))
+	authority, err := pki.LoadAuthority(provision.GetAuthorityPath(e.Directory))
+	require.NoError(t, err)
+	_, identity, err := pki.LoadCredential(filepath.Join(provision.GetNodePath(e.Directory, correct.Name), node.CredentialFileName))
+	require.NoError(t, err)
+	var encoded []byte
+	e.WaitUntil("a credential is issued before its expiry", func() bool {
+		encoded, err = authority.IssueCredential(identity, time.Now().Add(time.Second))
+		return err == nil
+	})
+	credential, err := tls.X509KeyPair(encoded, encoded)
+	require.NoError(t, err)
+	e.WaitUntil("the credential has expired", func() bool { return time.Since(credential.Leaf.NotAfter) > time.Second })
+	roots, err := e.Description.NewCertPool()
+	require.NoError(t, err)
+
+	// A TLS 1.3 client learns of a refused certificate from its first read.
+	readFromPeer := func(name string, timeout time.Duration) error {
+		settings, err := node.LoadConfig(provision.GetNodePath(e.Directory, name))
+		require.NoError(t, err)
+		conn, err := tls.Dial("tcp", settings.PeerAddress, &tls.Config{
+			MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: pki.RoleAggregator.GetServerName(),
+			Certificates: []tls.Certificate{credential}, NextProtos: []string{mirror.Protocol, protocol.CredentialALPN},
+		})
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(timeout)))
+		_, err = conn.Read(make([]byte, 1))
+		return err
+	}
+	require.ErrorContains(t, readFromPeer(correct.Name, time.Minute), "expired certificate")
+	require.NotContains(t, fmt.Sprint(readFromPeer(slow.Name, time.Second)), "certificate", "if it is now refused, update slow-clock-replica-serves-expired-credential.md")
+}
