@@ -8,3 +8,4 @@
   At `dade5696` the case acknowledged 9,609 of 36,000, and now all.
 - **Test:** `client/overload_test.go`, `retry_schedule_test.go`, `ordinary_linux_test.go`, `test_overload.py`, and `benchmarks/overload-ledger --link-mbit 10 --rate 660`.
 - **Cost:** In a backlog, a write may wait up to 8 s at a replica that is then paused, and may sleep after the backlog has drained.
+- **Expected failure:** None. Only a benchmark at full size shows a backlog of earlier libraries, or [one on disks with 500 ms per fsync](../decisions/bounded-retries.md#the-disk).

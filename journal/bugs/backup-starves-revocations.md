@@ -7,3 +7,4 @@
 - **Fix:** `TransferPacer` slows snapshots, repairs and the large messages of staff at half the delay at which handshakes slow. The fetch of a segment now times out only without progress. The p99 fell from 53.7 s at `dade5696` to 3.7 s. See [the design](../decisions/bounded-retries.md).
 - **Test:** `TestTransferYieldsAtADelayThatHandshakesTolerate`. Only the case covers its use in the server.
 - **Cost:** While a storm fills the link, a backup or a replica's recovery gets 100 KB/s. Another program on the same link still holds the handshakes at 25 a second.
+- **Expected failure:** None. Only a benchmark on a limited link shows what remains. The replica cannot pace another program.

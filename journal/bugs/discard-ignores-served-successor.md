@@ -1,6 +1,6 @@
 # `restore --discard` revived a mandate that a served successor had revoked
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** An independent tester, a model, on real processes.
 - **Symptom:** The first restore's result had another archive, and acknowledged a revocation. A second restore with a mistaken `--discard` was complete, and the mandate was active.
 - **Cause:** The command opened that archive only after the verdict, to fence it.
@@ -8,3 +8,4 @@
 - **Test:** `TestSecondRestoreOfALogReadsButDoesNotNeedTheArchiveOfAServedSuccessor`.
 - **Cost:** A rehearsal also reads that archive.
 - **Remains:** If the archive is unreachable, the command warns and believes `--discard`. A successor may be discarded just because its bucket never worked.
+- **Expected failure:** `TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsUnreachable`, on real processes.

@@ -8,4 +8,5 @@
 - **Rejected:** A refusal in `planJoin` alone: the probes already redirect the peers' messages. A question from `init add` to the cluster: the command works offline, and a replaced machine that is switched on again has the same effect.
 - **Tests:** `TestProcessAtAnotherAddressDoesNotReplaceARunningVoter` and `TestReplacedMachineDoesNotDisplaceItsSuccessor`.
 - **Cost:** A replica that moves joins no earlier than 5 s after its stop.
-- **Remains:** If the voter is silent for longer, the second process takes its place once, as after a move. Peers of earlier releases follow both. Two aggregators with one name were not tried.
+- **Remains:** If the voter is silent for longer, the second process takes its place once, as after a move. Peers of earlier releases follow both. [A second aggregator with one name](duplicate-aggregator-aborts-rounds.md) stays idle.
+- **Expected failure:** `TestKnownBugProcessWithADuplicateNameReplacesAPausedVoter`.

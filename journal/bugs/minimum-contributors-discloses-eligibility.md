@@ -7,3 +7,4 @@
 - **Fix:** [A secret threshold](../decisions/secret-threshold.md).
 - **Test:** `TestSecretThresholdSurvivesANewCoordinatorAndARotation`, `TestRepeatedRoundsDoNotReachTheSignedMinimum` and `TestAllRoundOutcomesTogetherDiscloseTheStatedLimit`.
 - **Cost:** Such a study needs up to twice as many contributors.
+- **Expected failure:** `TestKnownBugRoundOutcomesDiscloseEligibilityAtASmallMinimum` shows the stated limit. That a cohort has room for every patient is visible by design, and has no test.

@@ -20,6 +20,7 @@
   `TestBacklogCountsOnlyWhileTheLeaderAnswersAndExcludesAGatewaysWindow` and `test_rotation.py`.
 - **Cost:** A slow write opens one short connection every 2.5 s. It still tries a voter 3.5 s after its gateway is paused, killed or unreachable, but a second voter up to 4 s later.
   It leaves a gateway that has lost the leader after up to 8.25 s, and one that confirms and yet commits nothing after 24.25 s. The alert is unauthenticated, so a second attempt still rotates among the gateways.
+- **Expected failure:** None. The trigger is intended and [has a test](#what-remains). Only a benchmark at full size shows the flood.
 
 ## Reproduction
 

@@ -23,6 +23,7 @@
 
   A late revocation after an ordinary fault was judged worse than that. A renewed hold would cost 139 bytes per write and renewal, and OpenSSL accepts only four warnings.
   At four times the capacity, the weaker backoff lengthened the time without a leader after the storm from 50 s to 90, 100 and 150 s. Two of those runs ended with 6,302 and 9,034 writes unacknowledged. They preceded the doubling rule, which is weaker still.
+- **Expected failure:** None. Only a benchmark at full size, on a limited link or busy cores, shows the storm's pause and the tail.
 
 ## What remains
 

@@ -10,3 +10,4 @@
   By arithmetic, the noise of 26 rounds alone gives about 0.045, if all of them were at the optimum. About half are spent on reaching it.
 - **Test:** `TestDefaultSlopesOfARareOutcomeConverge`, which gives 0.966 without the fix and 0.985 with it.
 - **Cost:** The slope's deviation rose from 0.078 to 0.088.
+- **Expected failure:** `TestKnownBugNoisePutsTheSlopesOfARareOutcomeOver15PercentOff`, with one seed whose slope is 0.77.

@@ -1,6 +1,6 @@
 # A second restore left the first successor serving
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** An independent tester, a model, on real processes.
 - **Symptom:** After two restores of one log, the first successor started again and acknowledged a revocation that the second never got.
 - **Cause:** The probes, the fence and the announcement covered only the restored cluster, and not the others that the new one replaces.
@@ -9,3 +9,4 @@
 - **Cost:** Up to 10 s for each earlier successor whose addresses drop packets.
 - **Later:** A successor whose archive was at no source's location was not fenced. Its object in `successors/` now holds that location, with a bucket's keys, encrypted to the root. `TestSecondRestoreOfALogFencesASuccessorWithAnotherArchive` shows it.
 - **Remains:** A stopped successor learns of its end only from a node that has the statement if it was restored without an archive among the sources, has changed its archive, or has never written to it.
+- **Expected failure:** `TestKnownBugSecondRestoreDoesNotFenceASuccessorThatChangedItsArchive`, on real processes. That successor starts again, and acknowledges a write.

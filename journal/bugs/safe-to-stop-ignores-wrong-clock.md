@@ -1,6 +1,6 @@
 # `safe-to-stop` approves a stop that leaves two clocks that disagree
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** An independent tester, a model.
 - **Symptom:** With one clock 2 s ahead, the command approved the stop of another replica. Ledger time then stopped, and no version was published.
 - **Cause:** `listMajorityBlockingReasons` counts connected voters with all history. `ReplicaStatus` has no clock offset.
@@ -8,3 +8,4 @@
 - **Test:** `TestSafeToStopRequiresRemainingClocksThatAgree`.
 - **Cost:** None.
 - **Remains:** Replicas of earlier releases report no mismatch, so the command cannot compare two of them. [Removals](removal-leaves-unhealthy-majority.md) share the check.
+- **Expected failure:** None. It is a limit of what released replicas report, and only their programs show it, which `go test` does not build.

@@ -37,6 +37,7 @@
 - **Cost:** The link then carried under half of 1716145b's 108,633 updates. Each update crosses it again to its mirror, and [needless recalls](../decisions/saturated-link-throughput.md) explain most of the rest.
   Heartbeats that are slow for another reason can limit the cohorts while more distant devices than usual connect. A link that no heartbeat shares still depends on the earlier evidence.
 - **Test:** `TestQueueThatFillsWithinOneSampleIsCongestionIfItDelaysHeartbeats`. The workload runs in a network namespace whose loopback has `tc qdisc add dev lo root tbf rate 100mbit burst 256k latency 50ms` and an MTU of 9,000.
+- **Expected failure:** None. Only the benchmark `link_overload.json`, beside a build of 1716145b, shows the lower throughput.
 
 ## The lost updates
 

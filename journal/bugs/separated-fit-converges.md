@@ -10,3 +10,4 @@
 - **Test:** `TestSeparatedCoefficientsHaveNoEstimate` and `TestSeparationIsFoundIfTheContributorsDifferBetweenRounds`.
 - **Cost:** A fit with a wide standard error can take one more round.
 - **Remains:** At a dropout of 30%, 2 of 30 simulated fits still stopped with a finite interval, and at 5% none. A large table that is wholly separated stays "NOT converged", and that note names separation.
+- **Expected failure:** `TestKnownBugSeparatedFitHasAFiniteIntervalAtADropoutOf30Percent`, in which 6 of 60 fits have one.

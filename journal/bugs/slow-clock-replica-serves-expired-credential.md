@@ -1,6 +1,6 @@
 # A replica with a slow clock served expired credentials
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** a tester, a model.
 - **Symptom:** At a replica whose clock was a day behind, an expired auditor exported the ledger, and an expired registrar got a code that replaced a patient's key.
 - **Cause:** Only commands were checked against ledger time. Reads, `IssueEnrollmentCode`, handshakes and open connections used the node's own clock.
@@ -11,3 +11,4 @@
 - **Second fix:** A follower at 280 ms with a slow clock confirms no clock itself, so it still served an expired credential for up to 5 s, as another tester showed.
   `GetMajorityTime` now uses the [median sample](distant-replica-has-no-time.md) there, also for nodes' certificates. `TestDistantReplicasEstimateLedgerTimeWithWrongClocks` covers it.
 - **Remains:** A replica beyond 500 ms has no samples, and uses its own clock and the committed time. Aggregators check the certificates of their peers only by their own clock.
+- **Expected failure:** `TestKnownBugDistantFollowerWithASlowClockExpiresCredentialsLate`, and on real processes `TestKnownBugAggregatorWithASlowClockAcceptsAnExpiredPeer`.

@@ -49,3 +49,4 @@
   `taskset -c 0-7 fedfence bench workloads/majority_outage.json` shows the rest. It has no expected-failure test, because its result now depends on the machine's speed.
 - **Cost:** If both holders of a write are paused or partitioned when the majority returns, it waits up to 9 s instead of 6.
   A replica whose commits were slow for another reason, such as distance, also took at most 200 connections a second. [Gateways](overdue-writes-flood-voters.md) and [voters](slow-follower-throttles-leader.md) no longer do.
+- **Expected failure:** None. Only the benchmark `majority_outage.json` at full size shows it.

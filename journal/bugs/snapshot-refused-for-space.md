@@ -7,3 +7,4 @@
 - **Fix:** A snapshot may use three quarters of the reserve. Each transfer first deletes the ignored snapshots, and is refused until the previous one is restored.
   A snapshot that does not fit even so is still refused, and `status` exits with 1: deleting the previous ledger first could lose the last copy of an entry.
 - **Test:** `TestDiskSpaceIsReservedForConsentWrites` and `TestReceivedSnapshotsDoNotAccumulate` failed without the fix.
+- **Expected failure:** `TestKnownBugSnapshotIsRefusedWithinTheLastQuarterOfTheReserve`.

@@ -8,3 +8,4 @@
   so a private study that resumes later spends no budget on a reduced cohort.
 - **Test:** `TestQueryHasFullCohortDespiteTrainingLimit`, `TestQueryDoesNotChangeTheLimitOfTrainingRounds` and `TestCohortLimitExpiresDuringPause` fail without the fix.
 - **Cost:** a query whose own transfers saturate the link fails until the researcher lowers `cohort_size`. After a pause, each halving costs a round again.
+- **Expected failure:** `TestKnownBugQuerySaturatesALinkOnWhichTrainingPublishes` shows that cost.

@@ -9,3 +9,4 @@
   A flood that holds 52,000 connections open, or opens them faster than a replica accepts them, still delays everyone. That needs filtering in the network.
 - **Test:** `TestFalseClaimsNeitherPassNorDisplaceAValidOne`, and `TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty`, which now requires a full pending queue. Both fail without the fix.
 - **Cost:** One `getpeername` for each pending claim and each authenticated connection.
+- **Expected failure:** None. The remaining flood is a limit of the design, and only a load at full size shows it.

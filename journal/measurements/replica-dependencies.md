@@ -79,5 +79,5 @@ Not examined: a witness's slow or full disk.
 | A follower below its reserve needs a snapshot; ignored snapshots take its space | [Partly fixed](../bugs/snapshot-refused-for-space.md) |
 | A follower with a long apply lag wins an election | [Fixed](../bugs/lagging-leader-delays-writes.md) |
 | A replica exits at every start after a persistent read error, without another majority | Unchanged. It exits with the cause. [Setting that data aside stopped clusters permanently](../bugs/transient-read-errors-stop-cluster.md). |
-| A stalled follower has the longest log, and every other log has a conflicting entry | [Open](../bugs/stalled-follower-with-longest-log.md), and not reproduced. Stopping the stalled replica should end the wait. |
-| After a fatal error, the exit waits for its workers | Open, and only read: a call that blocks in the kernel or in Pebble's write stall delays the exit without a bound. |
+| A stalled follower has the longest log, and every other log has a conflicting entry | [Open](../bugs/stalled-follower-with-longest-log.md). In the simulation, stopping the stalled replica ends the wait. |
+| After a fatal error, the exit waits for its workers | [Open](../bugs/fatal-error-waits-for-disk.md): a call that blocks in the kernel or in Pebble's write stall delays the exit without a bound. |

@@ -3,6 +3,7 @@ package operations
 import (
 	"crypto/tls"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,6 +19,23 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+func TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsUnreachable(t *testing.T) {
+	lost, directory, successorArchive := startArchivedExchange(t, 1), t.TempDir(), t.TempDir()
+	lost.destroyLedgers()
+	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", successorArchive, "--confirm-incomplete")...)...)
+	first := archivedExchange{exchange: startExchange(t, localcluster.Options{Directory: directory, LedgerArguments: longArchiveTimeout})}
+	first.waitForAttachment()
+	first.enrollPatients(1)
+	require.NoError(t, first.StopNodes())
+	require.NoError(t, os.Rename(successorArchive, filepath.Join(t.TempDir(), "unmounted")))
+
+	arguments := lost.listRestoreArguments(append(planAddressFlags(t, 1, 1),
+		"--cluster-id", lost.Description.ID.String(), "--discard", first.Description.ID.String(), "--confirm-complete")...)
+	output, err := clustertest.NewCommand(t, t.TempDir(), arguments...).CombinedOutput()
+	require.NoError(t, err, "if the restore is no longer complete, update discard-ignores-served-successor.md: %s", output)
+	require.Contains(t, string(output), "Restored the log as complete")
+}
 
 func TestKnownBugSecondRestoreDoesNotFenceASuccessorThatChangedItsArchive(t *testing.T) {
 	lost, directory := startArchivedExchange(t, 1), t.TempDir()
