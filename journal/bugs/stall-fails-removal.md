@@ -7,3 +7,4 @@
 - **Tests:** `TestRemovalOutlastsAStallOfARemainingVoter` and `TestOneStalledPollDoesNotUseUpTheTimeout`.
 - **Cost:** A lasting refusal takes at least 10 s, and a node that drops packets is polled three times.
 - **Remains:** `RemoveMember` still answers such a refusal with `invalid_argument`. The `authority` commands give each node 3 s, and are safe to repeat.
+- **Expected failure:** `TestKnownBugRemovalBesideAnAbsentVoterIsAnInvalidArgument`.

@@ -10,15 +10,14 @@ import (
 
 // A query has one round, and selects the full cohort although training has measured the link.
 func TestKnownBugQuerySaturatesALinkOnWhichTrainingPublishes(t *testing.T) {
-	publishesQuery := func(linkCapacity int) bool {
+	countAnswers := func(linkCapacity int) uint64 {
 		e := newLinkEnvironment(t, linkCapacity)
 		_, publishedCount := e.runRounds(6)
 		require.Positive(t, publishedCount)
 		e.study.LastRound = &fedfencev1.Round{Number: 7, Query: new(fedfencev1.Query)}
 		e.driver.getOpenQuotaLocked(e.study)
-		require.NoError(t, e.driver.finishRound(t.Context(), e.study))
-		return e.published != nil
+		return e.CollectShares(t.Context(), nil)[0].GetTotalWeight()
 	}
-	require.True(t, publishesQuery(4*linkCohortSize))
-	require.False(t, publishesQuery(linkCohortSize/2), "if the query now has a result, update stale-cohort-limit-truncates-query.md")
+	require.GreaterOrEqual(t, countAnswers(4*linkCohortSize), uint64(linkCohortSize))
+	require.Zero(t, countAnswers(linkCohortSize/2), "if the query now gets answers, update stale-cohort-limit-truncates-query.md")
 }
