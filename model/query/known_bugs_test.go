@@ -41,7 +41,7 @@ func TestKnownBugPrivateIntervalsThatNoiseLetsThroughOftenMissTheTruth(t *testin
 		exposed := math.Floor(random.Float64() + 0.1)
 		return []float64{exposed, drawEvent(random, -1+logOddsRatio*exposed)}
 	})
-	missCount, shownCount := countMisses(fits, 1, logOddsRatio)
+	missCount, shownCount := countMisses(fits, logOddsRatio)
 	t.Logf("%d of %d fits have an interval, and %d of those miss the truth", shownCount, len(fits), missCount)
 	require.Less(t, shownCount, len(fits)/5, "expected mostly dashes")
 	require.Greater(t, 4*missCount, shownCount, "if these intervals now cover the truth, update strong-category-narrows-private-interval.md")

@@ -176,10 +176,11 @@ func drawEvent(random *rand.Rand, logOdds float64) float64 {
 	return math.Floor(random.Float64() + 1/(1+math.Exp(-logOdds)))
 }
 
-func countMisses(fits []*Fit, index int, truth float64) (missCount, shownCount int) {
+// countMisses counts the intervals of the first predictor.
+func countMisses(fits []*Fit, truth float64) (missCount, shownCount int) {
 	var shown coverage
 	for _, fit := range fits {
-		if interval := fit.Coefficients[index].Interval; interval != nil {
+		if interval := fit.Coefficients[1].Interval; interval != nil {
 			shown.addInterval(interval, truth)
 		}
 	}
@@ -195,7 +196,7 @@ func TestPrivateIntervalAllowsForANarrowConfounder(t *testing.T) {
 		age, creatinine := 60+12*common, math.Exp(0.3*(0.6*common+0.8*random.NormFloat64()))
 		return []float64{age, creatinine, drawEvent(random, -4.9+0.04*age+1.5*creatinine)}
 	})
-	missCount, shownCount := countMisses(fits, 1, 0.04)
+	missCount, shownCount := countMisses(fits, 0.04)
 	require.Equal(t, len(fits), shownCount)
 	require.LessOrEqual(t, missCount, 3)
 	require.Contains(t, fits[0].listNotes()[1], `"creatinine" fills too little of its range`)
@@ -210,7 +211,7 @@ func TestPrivateLinearFitOfASkewedOutcomeCoversTheDifferenceOfTheMeans(t *testin
 		treated := float64(random.IntN(2))
 		return []float64{treated, (1 + treated) * math.Exp(random.NormFloat64())}
 	})
-	missCount, shownCount := countMisses(fits, 1, math.Exp(0.5))
+	missCount, shownCount := countMisses(fits, math.Exp(0.5))
 	require.Equal(t, len(fits), shownCount)
 	require.LessOrEqual(t, missCount, 6)
 	require.Contains(t, fits[0].listNotes(), "The outcome is clamped to the range 0 to 100.")
@@ -226,7 +227,7 @@ func TestPrivateIntervalOfAStrongCategoryIsWithheldOrCoversTheTruth(t *testing.T
 				exposed := math.Floor(random.Float64() + 0.1)
 				return []float64{exposed, drawEvent(random, sign*(1+effect*exposed))}
 			})
-			missCount, shownCount := countMisses(fits, 1, sign*effect)
+			missCount, shownCount := countMisses(fits, sign*effect)
 			t.Log(sign*effect, missCount, shownCount)
 			require.LessOrEqual(t, missCount, 6, sign*effect)
 			require.Equal(t, effect < 3, shownCount > len(fits)/2, sign*effect)
