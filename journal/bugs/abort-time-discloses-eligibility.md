@@ -8,3 +8,4 @@
 - **Rejected:** A second pass in every round, whose duration would still grow with the size of the sums. A fixed delay before an abort would delay the next round.
 - **Test:** `TestAbortOfAPrivateRoundTakesOnePassAtAnyCount`.
 - **Remains, by the code:** A lone aggregator computes its sum in its only pass, which takes longer with an update of a large model. Adopting a failed aggregator's updates takes a second pass.
+- **Expected failure:** `TestKnownBugLoneAggregatorComputesTheSumOfAPrivateRoundBelowItsThreshold` shows that request. The difference in time was not measured.

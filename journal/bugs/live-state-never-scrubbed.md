@@ -13,3 +13,4 @@
 - **Test:** `TestScrubFindsDamageThatNoReadMeets`, `TestScrubIgnoresFilesThatAreReplacedMeanwhile`, `TestDamagedMajorityDiscardsItsDataInTurn`,
   `TestDamagedReplicaKeepsItsDataWhileTheMajorityNeedsIt` and `TestRequestedCheckReplacesADamagedLog`.
 - **Cost:** Up to 2 MiB/s of reads. One field in the probes and one in `ReplicaStatus`, which earlier releases ignore.
+- **Expected failure:** None. Damage on a majority of the disks is a limit of the design.

@@ -8,3 +8,4 @@
 - **Remainder:** A linked Python device must parse the terms that each of its grants signs. While such a mandate names it, it trains in no study, and that of 1f132b5 gets an error instead of revoking. Omitting the mandate from its list would make it report a revocation that it never sent.
 - **Test:** `TestJSONCallerGetsTypedTermsOnlyOnRequest`. By script, Python of 1716145b and both earlier binaries revoked such a study by name.
 - **Cost:** One header.
+- **Expected failure:** None. Only the released libraries show it, and they cannot change.

@@ -46,3 +46,16 @@ func TestKnownBugPrivateIntervalsThatNoiseLetsThroughOftenMissTheTruth(t *testin
 	require.Less(t, shownCount, len(fits)/5, "expected mostly dashes")
 	require.Greater(t, 4*missCount, shownCount, "if these intervals now cover the truth, update strong-category-narrows-private-interval.md")
 }
+
+func TestKnownBugFitOfSmallCohortsFromManyPatientsDoesNotConverge(t *testing.T) {
+	t.Parallel()
+	unconvergedCount := 0
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 6))
+		if fit := runExactFit(t, len(trueSlopes), func() [][][]float64 { return drawDevices(random, 40) }); !fit.HasConverged {
+			unconvergedCount++
+		}
+	}
+	t.Logf("%d of 20 fits have not converged", unconvergedCount)
+	require.Positive(t, unconvergedCount, "if all now converge, update fit-never-converges-with-dropout.md")
+}

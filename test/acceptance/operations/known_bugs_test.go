@@ -2,6 +2,7 @@ package operations
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -91,4 +92,18 @@ func TestKnownBugAggregatorWithASlowClockAcceptsAnExpiredPeer(t *testing.T) {
 	}
 	require.ErrorContains(t, readFromPeer(correct.Name, time.Minute), "expired certificate")
 	require.NotContains(t, fmt.Sprint(readFromPeer(slow.Name, time.Second)), "certificate", "if it is now refused, update slow-clock-replica-serves-expired-credential.md")
+}
+
+func TestKnownBugVerificationWithoutTheRootMissesADeletedModelBesideSurplusObjects(t *testing.T) {
+	testprogram.RunInParallel(t)
+	e, directory := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), t.TempDir()
+	e.createStudy(e.Researcher, "study")
+	e.createBackup(directory)
+	// Two objects, as from an interrupted run, replace the only model.
+	modelPath := findFile(t, directory, "*/models/*/*")
+	prefix := modelPath[:len(modelPath)-8]
+	require.NoError(t, errors.Join(os.Link(modelPath, prefix+"00000000"), os.Rename(modelPath, prefix+"11111111")))
+	clustertest.RequireFailure(t, "", e.Directory, "backup", "verify", directory, "--root", provision.GetRootPath(e.Directory))
+	t.Log("if the verification now fails, update backup-succeeds-with-corrupt-files.md")
+	clustertest.RequireOutput(t, e.Directory, "backup", "verify", directory)
 }
