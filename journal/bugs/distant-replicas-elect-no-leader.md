@@ -8,3 +8,4 @@
   Two limits remain. At 3 s no leader is elected. By the code, a route that lengthens in operation counts as congestion until the base round trip has drifted up, at 0.5 ms per second. Meanwhile a replica that restarts more than 750 ms away does not rejoin. Without any bound, a replica could not tell a slow peer from a dead one.
 - **Test:** `TestSenderKeepsOneConnectionAfterSlowOrLostHandshakes` and `TestDistantReplicasCommitAfterARestartAndALeaderCrash` failed without their fixes. `TestStatusNamesUnsupportedLinksBetweenReplicasThatElectNoLeader` has 3 s. On real processes the first write took 12 to 16 s at 0.6 s, and 32 s at 1.6 s, set-up included.
 - **Cost:** Up to 10 concurrent dials to each silent replica. A snapshot to one fails after 10 s, in place of 1 to 2 s. A distant replica's failure is noticed one round trip later.
+- **Expected failure:** `TestKnownBugRestartedReplicaDoesNotRejoinAfterItsRouteHasLengthened`. In the simulation, at a round trip of 1 s, it did not serve in 60 s.

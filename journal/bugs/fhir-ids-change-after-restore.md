@@ -8,3 +8,4 @@
   and would not deactivate the grants that the restore lost. Exporting both IDs would give two Consents per mandate.
 - **Test:** With one grant before a backup and one after it, the Bundle had `OLD-11` and `OLD-12`, both `active`. After the restore it had only `NEW-11`, `inactive`. 1f132b5 does the same.
 - **Cost:** None.
+- **Expected failure:** `TestKnownBugIncompleteRestoreChangesTheNamespaceOfConsentIDs`.

@@ -1,6 +1,6 @@
 # Pooled clients wait at saturated gateways while the voters have capacity
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** measurements of the developers, who are models.
 - **Symptom:** The p99 of pooled clients rose to 22 to 51 s.
 - **Cause:** A pooled call chose a server at random, and waited up to 60 s for one of its connections. That wait did not count as a slow attempt, so a write tried no other server. With more than three gateways it also [skipped the voters](silent-gateways-hide-voters.md).
@@ -20,3 +20,4 @@
   each with a generator lag above 4 s. None of the four before had one, and their lag was below 1 s. The generator defers devices while its cores are saturated, and the further attempts raised its CPU time from 18 s to between 17 and 27 s. No run isolates that cause.
 - **Test:** `TestPooledWriteDoesNotWaitForOneServerWhileAnotherHasAFreeConnection`, which fails without the fix.
 - **Cost:** The voters take the gateways' excess, on at most `MaxPooledConnections` from each client. A backlog costs the client up to three attempts per write.
+- **Expected failure:** None. Only a benchmark on saturated cores shows the remaining delay.

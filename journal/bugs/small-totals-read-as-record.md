@@ -8,3 +8,4 @@
 - **Test:** `TestFooterWithSumsIsRefused` failed without the fix. `TestRecordWithACoincidentalSumIsRead` has four more valid files.
 - **Cost:** Of 100,000 generated valid files of 2 to 8 rows, mostly with mixed first cells, 80 are refused instead of 28. A file with such a label is scanned once more for each row of its footer.
 - **Remains:** Small sums after an empty first cell, or after a word below other words, count as a record, because valid files have them.
+- **Expected failure:** `TestKnownBugSmallSumsAfterAnEmptyFirstCellAreARecord`.

@@ -43,3 +43,14 @@ func TestIneligibleRowsContradictAFractionButNeedNoEvidence(t *testing.T) {
 		require.Equal(t, isRefused, err != nil, "%s: %v", text, err)
 	}
 }
+
+// The file's author means 1200 and 2345.
+func TestKnownBugFileWithOnlyAmbiguousNumbersIsReadByTheSampleRange(t *testing.T) {
+	spec, err := buildSampleSpec(t, "x,z,y\n2,2,0\n6,6,1\n", "")
+	require.NoError(t, err)
+	actual, err := spec.LoadFile(writeFile(t, "x;z;y\n1,200;1;1\n2,345;1;0"))
+	require.NoError(t, err, "if the file is now refused, update sample-range-reads-thousands-as-fraction.md")
+	fractions, err := spec.LoadFile(writeFile(t, "x,z,y\n1.2,1,1\n2.345,1,0"))
+	require.NoError(t, err)
+	require.Equal(t, readFields(spec, fractions), readFields(spec, actual))
+}

@@ -93,3 +93,16 @@ func TestKnownBugDistantFollowerWithASlowClockExpiresCredentialsLate(t *testing.
 		require.Greater(t, s.measureMaxTimeLagMs(follower, follower.GetMajorityTime), int64(4000), "if the lag is gone, update slow-clock-replica-serves-expired-credential.md")
 	})
 }
+
+func TestKnownBugRestartedReplicaDoesNotRejoinAfterItsRouteHasLengthened(t *testing.T) {
+	forEachSeed(t, []int{3}, func(t *testing.T, s *simulation) {
+		distant := s.listByRole()[1]
+		s.raiseDelay(500*time.Millisecond, func(delay time.Duration) { s.Network.NodeDelays = map[string]time.Duration{distant.Name: delay} })
+		distant.CrashProcess()
+		distant.StartProcess()
+		isServing := func() bool { return distant.GetStatus().GetServing() }
+		require.False(t, s.RunUntil(time.Minute, isServing), "if it now rejoins, update distant-replicas-elect-no-leader.md")
+		s.Network.NodeDelays = nil
+		s.waitUntil(time.Minute, isServing)
+	})
+}
