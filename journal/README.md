@@ -200,7 +200,7 @@ The authors, testers and reviewers are models.
 - [release-cases](measurements/release-cases.md): The scripts of 170 reported bugs, on cluster version 4.
 - [release-review](measurements/release-review.md): A review of the last changes of this release.
 - [psk-review](measurements/psk-review.md): The devices' TLS resumption, compared with RFC 8446.
-- [admitted-remainders](measurements/admitted-remainders.md): The losses and security limits that 1716145b admitted.
+- [admitted-remainders](measurements/admitted-remainders.md): A result for each of the 116 remainders and limits that 1716145b admitted.
 - [walkthrough](measurements/walkthrough.md): The manual, followed from a clean clone.
 - [release-walkthrough](measurements/release-walkthrough.md): Three sites, a restore and an upgrade, followed by a model from a release archive.
 - [design-review](measurements/design-review.md): The structure of the code.
@@ -220,3 +220,4 @@ The authors, testers and reviewers are models.
 - [server-dependencies](measurements/server-dependencies.md): Each file, log and service of an aggregator, portal, dashboard and witness, made slow, full, damaged and absent.
 - [replica-dependencies](measurements/replica-dependencies.md): The same for each file of a replica.
 - [archive-review](measurements/archive-review.md): The log archive and `restore`, with a faulty bucket.
+- [scheduler-seeds](measurements/scheduler-seeds.md): The scheduler's tests with other seeds, and each failure's cause.
