@@ -24,6 +24,7 @@ import (
 // The entries of a node directory, which holds all that one node needs.
 const (
 	SettingsFileName     = "node.json"
+	ChecksumFileName     = "secret-checksum.txt"
 	CredentialFileName   = "credential.pem"
 	ClusterFileName      = "cluster.json"
 	StatementFileName    = "trust.pem"
@@ -127,12 +128,18 @@ func LoadSettings(directory string) (*Settings, error) {
 	if len(settings.Secret) != SecretSize {
 		return nil, fmt.Errorf("%s has a secret of %d bytes, expected %d", path, len(settings.Secret), SecretSize)
 	}
+	if err := verifySecretChecksum(directory, settings); err != nil {
+		return nil, err
+	}
 	return settings, nil
 }
 
-// SaveSettings atomically replaces node.json in a node directory.
+// SaveSettings atomically replaces node.json in a node directory, and then the checksum of its secret.
 func SaveSettings(directory string, settings *Settings) error {
-	return jsonfile.WriteValue(filepath.Join(directory, SettingsFileName), settings, 0o600)
+	if err := jsonfile.WriteValue(filepath.Join(directory, SettingsFileName), settings, 0o600); err != nil {
+		return err
+	}
+	return saveSecretChecksum(directory, settings.SecretGeneration, settings.Secret)
 }
 
 // LoadConfig reads a node directory. It changes nothing on disk.

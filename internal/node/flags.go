@@ -52,7 +52,7 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 	return flags
 }
 
-// LoadConfig reads the node directory and applies the parsed flags to its configuration.
+// LoadConfig reads the node directory and applies the parsed flags to its configuration. It adds a missing checksum file.
 func (f *Flags) LoadConfig() (*Config, error) {
 	if f.nodeDirectory == "" {
 		return nil, fmt.Errorf("--node is required, for example --node fedfence-cluster/nodes/%s-0", f.role)
@@ -86,5 +86,9 @@ func (f *Flags) LoadConfig() (*Config, error) {
 	}
 	config.MetricsAddress = f.metricsAddress
 	config.ClockOffset, config.ArchiveTimeout = f.clockOffset, f.archiveTimeout
+	// An earlier release wrote no checksum. The node directory may be read-only.
+	if err := saveSecretChecksum(f.nodeDirectory, config.GetSecrets().Generation, config.GetSecrets().Value); err != nil {
+		config.Logger.Warn("cannot write "+ChecksumFileName+", so damage of the secret in "+SettingsFileName+" would not be detected", "error", err)
+	}
 	return config, nil
 }

@@ -20,6 +20,7 @@ import (
 )
 
 func TestReceivedSnapshotsDoNotAccumulate(t *testing.T) {
+	t.Parallel()
 	startReplica := func(name string, disk vfs.FS) *Replica {
 		r, err := Start(Config{Name: name, FS: disk, Directory: "data", Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
@@ -51,7 +52,9 @@ func TestReceivedSnapshotsDoNotAccumulate(t *testing.T) {
 	_, err := disk.Stat(ignoredPath)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
+	startTime := time.Now()
 	require.ErrorContains(t, receiveSnapshot(), "not restored yet")
+	require.GreaterOrEqual(t, time.Since(startTime), restoreWaitTimeout, "each refusal costs the sender a checkpoint")
 	allowRestore()
 	require.Eventually(t, func() bool { return len(r.ListMembers()) == 1 }, time.Minute, time.Millisecond)
 }

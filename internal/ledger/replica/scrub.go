@@ -19,16 +19,21 @@ func (r *Replica) VerifyFiles(ctx context.Context) error {
 	return r.verifyFiles(func(int) error { return ctx.Err() })
 }
 
-// IsDataDamaged reports whether VerifyFiles or the scrub has found damage.
+// IsDataDamaged reports whether VerifyFiles, the scrub or a snapshot has found damage.
 func (r *Replica) IsDataDamaged() bool { return r.latentDamage.Load() != nil }
 
 func (r *Replica) verifyFiles(afterFile func(sizeBytes int) error) error {
 	damage, err := r.storage.FindDamage(afterFile)
+	r.reportDamage(damage)
+	return err
+}
+
+// reportDamage ignores nil.
+func (r *Replica) reportDamage(damage error) {
 	if damage != nil && r.latentDamage.CompareAndSwap(nil, &damage) {
 		r.config.Logger.Error("a stored file is damaged: the replica will rejoin empty once the other voters are a majority", "error", damage)
 		r.stepCore(r.core.ReportDamage)
 	}
-	return err
 }
 
 func (r *Replica) scrubFiles() {

@@ -20,6 +20,9 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	// snapshotRetryDelay keeps a failing transfer from creating a checkpoint on every heartbeat.
 	snapshotRetryDelay = 500 * time.Millisecond
+	// restoreWaitTimeout is how long a transfer waits for the restore of the previous one. Each refusal costs the sender a checkpoint.
+	restoreWaitTimeout  = 5 * time.Second
+	restorePollInterval = 50 * time.Millisecond
 )
 
 func (r *Replica) lockCore() {
@@ -184,6 +187,7 @@ func (r *Replica) maintainDisk() error {
 	if err := r.storage.CheckLedger(); err != nil {
 		return err
 	}
+	r.reportDamage(r.storage.GetSnapshotDamage())
 	return r.checkLatentDamage()
 }
 
@@ -230,15 +234,25 @@ func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 	r.stepCore(func() { r.core.FinishSnapshot(task, err == nil) })
 }
 
+func (r *Replica) isRestoringSnapshot() bool {
+	isRestoring := true // A stopped replica takes no input.
+	r.stepCore(func() { isRestoring = r.core.IsRestoringSnapshot() })
+	return isRestoring
+}
+
 // prepareForSnapshot keeps received snapshots from accumulating in the space that the next one needs.
-// It refuses a transfer during a restore, and otherwise deletes the snapshots that the core has ignored.
+// It refuses a transfer during a long restore, and otherwise deletes the snapshots that the core has ignored.
 func (r *Replica) prepareForSnapshot() error {
+	for deadline := time.Now().Add(restoreWaitTimeout); r.isRestoringSnapshot() && time.Now().Before(deadline); {
+		if err := timeutil.Sleep(r.lifetime, restorePollInterval); err != nil {
+			return err
+		}
+	}
 	isOnlyTransfer := r.snapshotMutex.TryLock()
 	if isOnlyTransfer {
 		defer r.snapshotMutex.Unlock()
 	}
-	isRestoring := true // A stopped replica takes no input.
-	if r.stepCore(func() { isRestoring = r.core.IsRestoringSnapshot() }); isRestoring {
+	if r.isRestoringSnapshot() {
 		return errors.New("the previous snapshot is not restored yet")
 	}
 	if !isOnlyTransfer {

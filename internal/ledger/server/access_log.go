@@ -37,9 +37,6 @@ type roleLog struct {
 
 // commitEntries writes the earlier entries, and returns an error unless they are durable within accessLogSyncTimeout.
 func (l *roleLog) commitEntries(ctx context.Context) error {
-	if err := l.WriteEntries(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, accessLogSyncTimeout)
 	defer cancel()
 	return l.syncs.AwaitBarrier(ctx, 0, l.SyncEntries)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
 )
 
@@ -27,8 +29,13 @@ func TestStaffReadWaitsForItsSyncOrIsRefused(t *testing.T) {
 			}))
 		}()
 		synctest.Wait()
+		require.NoError(t, log.AppendEntry(&fedfencev1.Access{Reader: "auditor"}))
 		require.ErrorIs(t, log.commitEntries(t.Context()), context.DeadlineExceeded)
+		require.NoFileExists(t, filepath.Join(directory, "v1-0000000001.jsonl"), "a write in the read's goroutine has no timeout")
 		require.NoError(t, log.commitEntries(t.Context()))
 		require.Equal(t, syncDuration, time.Since(startTime))
+		synctest.Wait()
+		require.NoError(t, log.commitEntries(t.Context()))
+		require.FileExists(t, filepath.Join(directory, "v1-0000000001.jsonl"))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"syscall"
 
@@ -159,12 +160,7 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 			return State{}, err
 		}
 		if err := s.db.Checkpoint(directory); err != nil {
-			err = fmt.Errorf("create checkpoint %s: %w", directory, err)
-			// Only a checkpoint reads some of the files, so a leader would otherwise stay and send no snapshot.
-			if !errors.Is(err, fs.ErrExist) {
-				s.reportStorageFailure(err)
-			}
-			return State{}, err
+			return State{}, fmt.Errorf("create checkpoint %s: %w", directory, l.classifyCheckpointError(err))
 		}
 		state, err := l.readCheckpointState(directory, s.stop)
 		if err != nil {
@@ -172,6 +168,23 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 		}
 		return state, nil
 	})
+}
+
+// classifyCheckpointError marks an error of Pebble's Checkpoint with ErrCorrupt if a file of the store is damaged or missing.
+// The store continues, because only a checkpoint or a start reads those bytes. An error of the destination is no damage.
+func (l *Ledger) classifyCheckpointError(err error) error {
+	var path string
+	if linkError, ok := errors.AsType[*os.LinkError](err); ok {
+		path = linkError.Old
+	} else if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		path = pathError.Path
+	} else {
+		return classifyOpenError(err)
+	}
+	if _, statErr := l.options.FS.Stat(path); errors.Is(statErr, fs.ErrNotExist) && strings.HasPrefix(path, l.getPath(storeNamePrefix)) {
+		return classifyOpenError(err)
+	}
+	return err
 }
 
 // readCheckpointState asks the copy itself, because a background flush may have added entries to it.

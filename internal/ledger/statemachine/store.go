@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -194,7 +195,7 @@ func (s *store) reportError(err error) error {
 	return err
 }
 
-// ErrStorageFailed reports a failed flush, compaction or checkpoint, which would otherwise be repeated without end.
+// ErrStorageFailed reports a failed flush or compaction, which would otherwise be repeated without end.
 var ErrStorageFailed = errors.New("the ledger's storage failed")
 
 // reportStorageFailure stops the store, unless err is the exhaustion of a resource. The next start finds any damage.
@@ -247,7 +248,13 @@ func (p pebbleLogger) Errorf(format string, arguments ...any) {
 	p.logger.Error("ledger storage", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return: Pebble calls it when it cannot tell what is on disk.
+// Fatalf must not return: Pebble calls it when it cannot tell what is on disk. A full disk is no defect, so it ends the process without a panic.
 func (p pebbleLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, _ := argument.(error); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			p.logger.Error("exiting because the ledger's disk has no free space or inodes: free some, and restart the replica", "error", err)
+			os.Exit(1)
+		}
+	}
 	panic("ledger storage: " + fmt.Sprintf(format, arguments...))
 }

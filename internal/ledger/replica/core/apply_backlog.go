@@ -3,7 +3,8 @@ package core
 import "go.etcd.io/raft/v3/raftpb"
 
 // Raft paces a leader only by its followers' logs, so the log of a follower that applies more slowly would grow without
-// a bound. Such a follower withholds its acknowledgements. The leader then sends maxInflightBytes more, and later a snapshot.
+// a bound. Such a learner or gateway withholds its acknowledgements. The leader then sends maxInflightBytes more, and later a snapshot.
+// A voter never does: the majority can need it at any time, and it could not restore that snapshot during a stall.
 
 // maxBacklogFlushCount, times Config.FlushIntervalBytes, is the size of the committed entries that may wait for the ledger.
 const maxBacklogFlushCount = 8
@@ -41,5 +42,6 @@ func (c *Core) tickApplyBacklog() {
 
 // dropsAppendResponse reports whether message must not leave. The leader asks again after each heartbeat.
 func (c *Core) dropsAppendResponse(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgAppResp && c.applies.backlog.sizeBytes > maxBacklogFlushCount*c.config.FlushIntervalBytes
+	return message.GetType() == raftpb.MsgAppResp && c.applies.backlog.sizeBytes > maxBacklogFlushCount*c.config.FlushIntervalBytes &&
+		!c.latestMembership.findByName(c.name).GetVoter()
 }

@@ -7,10 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFollowerThatAppliesSlowlyGetsABoundedLog(t *testing.T) {
+func TestVoterWithStalledAppliesKeepsAcknowledging(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	replicas := s.listByRole()
-	leader, slow := replicas[0], replicas[1]
+	leader, stalled, healthy := replicas[0], replicas[1], replicas[2]
+	stalled.CommandApplyLatency, stalled.RefusesSnapshots = 5*time.Minute, true
+	s.enrollPatients(leader, 3000)
+	leader.CrashProcess()
+	s.waitForWrite(6*time.Second, healthy)
+}
+
+func TestGatewayThatAppliesSlowlyGetsABoundedLog(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	replicas := s.listByRole()
+	leader, slow := replicas[0], s.addGateway()
+	s.waitUntil(time.Minute, func() bool { return slow.GetStatus().GetServing() })
 	slow.CommandApplyLatency, slow.RefusesSnapshots = 5*time.Minute, true
 	s.enrollPatients(leader, 2000)
 	slow.ReceivedRaftBytes, leader.ReceivedRaftBytes, replicas[2].ReceivedRaftBytes = 0, 0, 0

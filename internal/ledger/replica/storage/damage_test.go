@@ -99,9 +99,17 @@ func TestSenderOfSnapshotFindsItsDamagedBlock(t *testing.T) {
 	damageColdBlock(t, options.FS)
 	_, err := writeSnapshot(t, s)
 	require.ErrorIs(t, err, statemachine.ErrCorrupt)
-	require.ErrorIs(t, s.CheckLedger(), statemachine.ErrCorrupt)
+	requireLatentDamage(t, s)
+}
+
+// requireLatentDamage closes s, which must keep working until its replica records the damage.
+func requireLatentDamage(t *testing.T, s *Storage) {
+	require.NoError(t, s.CheckLedger(), "the replica must continue until the other voters are a majority")
+	_, err := s.FlushLedger(t.Context())
+	require.NoError(t, err)
+	require.ErrorIs(t, s.RecordDamage(s.GetSnapshotDamage()), statemachine.ErrCorrupt)
 	require.NoError(t, s.Close())
-	require.Zero(t, getPositionAfterRestart(t, options))
+	require.Zero(t, getPositionAfterRestart(t, s.options))
 }
 
 // A sender of an earlier release computes the stream's checksum over its damaged files.

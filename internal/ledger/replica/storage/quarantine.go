@@ -33,9 +33,6 @@ func (s *Storage) CheckLedger() error {
 	if err := s.ledger.GetFailure(); isDamage(err) || errors.Is(err, statemachine.ErrStorageFailed) {
 		return s.RecordDamage(err)
 	}
-	if err := s.snapshotDamage.Load(); err != nil {
-		return s.RecordDamage(*err)
-	}
 	return nil
 }
 

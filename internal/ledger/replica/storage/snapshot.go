@@ -49,6 +49,7 @@ func (s *Storage) SendSnapshot(ctx context.Context, task core.SnapshotTask, writ
 	fileSystem, directory := s.options.FS, s.newTransferPath()
 	state, err := s.ledger.CreateCheckpoint(ctx, directory)
 	if err != nil {
+		s.noteSnapshotError(err)
 		return err
 	}
 	defer func() { err = errors.Join(err, fileSystem.RemoveAll(directory)) }()
@@ -65,11 +66,22 @@ func (s *Storage) SendSnapshot(ctx context.Context, task core.SnapshotTask, writ
 		return err
 	}
 	sendErr := fileTransfer{fileSystem, directory, header, replies, writer}.sendFiles()
-	if isDamage(sendErr) {
-		// The checkpoint's tables are links to the ledger's.
-		s.snapshotDamage.Store(&sendErr)
-	}
+	s.noteSnapshotError(sendErr) // The checkpoint's tables are links to the ledger's.
 	return sendErr
+}
+
+func (s *Storage) noteSnapshotError(err error) {
+	if isDamage(err) {
+		s.snapshotDamage.Store(&err)
+	}
+}
+
+// GetSnapshotDamage returns the damage that SendSnapshot has found, or nil. Like that of FindDamage, it is not fatal.
+func (s *Storage) GetSnapshotDamage() error {
+	if damage := s.snapshotDamage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
 }
 
 // ReadSnapshot durably stores the output of WriteSnapshot, and returns the header for the core.

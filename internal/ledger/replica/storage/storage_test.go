@@ -106,6 +106,8 @@ func TestDiskSpaceIsReservedForConsentWrites(t *testing.T) {
 	_, err := s.ReadSnapshot(bufio.NewReader(bytes.NewReader(createSnapshot(t))))
 	require.NoError(t, err, "a replica takes no consent write without its snapshot")
 	require.True(t, hasBallastWith(maxReservedBytes/4+100))
+	require.NoError(t, s.checkSnapshotSpace(100), "a snapshot may use three quarters of the reserve")
+	require.ErrorIs(t, s.checkSnapshotSpace(101), ErrDiskReserved)
 	_, err = s.ReadSnapshot(bufio.NewReader(bytes.NewReader(createSnapshot(t))))
 	require.ErrorIs(t, err, ErrDiskReserved)
 	require.False(t, hasBallastWith(maxReservedBytes/4-1))

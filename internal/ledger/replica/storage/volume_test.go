@@ -4,6 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -117,7 +121,7 @@ func TestInodesAreReservedForConsentWrites(t *testing.T) {
 	require.EqualValues(t, recordCount, getPositionAfterRestart(t, options), "the file system has no limit")
 }
 
-func TestSenderWithoutItsOptionsFileStopsAndRecoversAtItsRestart(t *testing.T) {
+func TestSenderWithoutItsOptionsFileReportsLatentDamage(t *testing.T) {
 	options := newOptions(nil)
 	options.FS, options.Directory = vfs.Default, t.TempDir()
 	s := openWithRecords(t, options)
@@ -126,12 +130,10 @@ func TestSenderWithoutItsOptionsFileStopsAndRecoversAtItsRestart(t *testing.T) {
 	require.NoError(t, options.FS.Remove(paths[0]))
 	_, err = writeSnapshot(t, s)
 	require.ErrorIs(t, err, syscall.ENOENT)
-	require.ErrorIs(t, s.CheckLedger(), statemachine.ErrStorageFailed)
-	require.NoError(t, s.Close())
-	require.EqualValues(t, recordCount, getPositionAfterRestart(t, options))
+	requireLatentDamage(t, s)
 }
 
-func TestSenderWithADamagedManifestStops(t *testing.T) {
+func TestSenderWithADamagedManifestReportsLatentDamage(t *testing.T) {
 	options := newOptions(vfs.NewMem())
 	s := openWithRecords(t, options)
 	file, err := options.FS.OpenReadWrite("data/state/store-000001/MANIFEST-000001", vfs.WriteCategoryUnspecified)
@@ -140,7 +142,49 @@ func TestSenderWithADamagedManifestStops(t *testing.T) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	_, err = writeSnapshot(t, s)
 	require.Error(t, err)
-	require.ErrorIs(t, s.CheckLedger(), statemachine.ErrStorageFailed)
-	require.NoError(t, s.Close())
-	require.Zero(t, getPositionAfterRestart(t, options))
+	requireLatentDamage(t, s)
+}
+
+func TestFailureOfTheSnapshotDirectoryIsNeitherFatalNorDamage(t *testing.T) {
+	for _, failure := range []syscall.Errno{syscall.EROFS, syscall.EIO, syscall.ENOENT} {
+		var isFailing atomic.Bool
+		options := newOptions(vfs.NewMem())
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpMkdirAll {
+				return &fs.PathError{Op: "mkdir", Path: operation.Path, Err: failure}
+			}
+			return nil
+		}))
+		s := openWithRecords(t, options)
+		isFailing.Store(true)
+		_, err := writeSnapshot(t, s)
+		require.ErrorIs(t, err, failure)
+		require.NoError(t, errors.Join(s.CheckLedger(), s.GetSnapshotDamage(), s.Close()))
+	}
+}
+
+// Each creation of a file fails with ENOSPC although statfs reports free inodes. The start ends its process, so it runs in a child.
+func TestStartWithoutFreeInodesExitsAndSucceedsOnceSomeAreFree(t *testing.T) {
+	const directoryVariable = "FEDFENCE_TEST_DIRECTORY_WITHOUT_INODES"
+	options := newOptions(nil)
+	options.FS, options.Directory = vfs.Default, os.Getenv(directoryVariable)
+	if options.Directory != "" {
+		options.Logger = slog.Default()
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		_, _, err := Open(options)
+		require.FailNow(t, "Open returned", "error: %v", err)
+	}
+	options.Directory = t.TempDir()
+	require.NoError(t, openWithRecords(t, options).Close())
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
+	child.Env = append(os.Environ(), directoryVariable+"="+options.Directory)
+	output, err := child.CombinedOutput()
+	require.EqualError(t, err, "exit status 1", "%s", output)
+	require.Contains(t, string(output), "disk has no free space or inodes")
+	require.EqualValues(t, recordCount, getPositionAfterRestart(t, options))
 }

@@ -5,6 +5,7 @@
 package cosignatures
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,12 +14,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server/barrier"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,6 +30,8 @@ const (
 	maxPendingCount = 4096
 	// silenceTimeout spans several reports, which are at most a second apart.
 	silenceTimeout = 5 * time.Second
+	// defaultSaveTimeout bounds how long a stalled disk delays a confirmation.
+	defaultSaveTimeout = 500 * time.Millisecond
 )
 
 // Checkpoint is one that a majority has cosigned. Size is 0 if there is none.
@@ -55,11 +60,15 @@ type replicaState struct {
 
 // Collector is safe for concurrent use.
 type Collector struct {
-	path string
+	path        string
+	saveTimeout time.Duration
+	saves       barrier.Bounded
+	// latest is the checkpoint for the next write of saves. saved belongs to the running write.
+	latest atomic.Pointer[Checkpoint]
+	saved  Checkpoint
 
-	// reportMutex serializes reports, and guards the fields up to mutex. No receipt waits for it.
+	// reportMutex serializes reports. No receipt waits for it.
 	reportMutex sync.Mutex
-	saved       Checkpoint
 
 	// mutex guards the remaining fields against readers. Only a holder of reportMutex changes them.
 	mutex    sync.Mutex
@@ -71,7 +80,7 @@ type Collector struct {
 
 // OpenCollector keeps the last cosigned checkpoint at path, so that a restart during an outage of the witness withdraws no confirmation.
 func OpenCollector(path string) *Collector {
-	c := &Collector{path: path}
+	c := &Collector{path: path, saveTimeout: defaultSaveTimeout}
 	// The next reports replace a missing or torn file, and every reader of a receipt verifies the lines.
 	if data, err := os.ReadFile(path); err == nil && json.Unmarshal(data, &c.saved) == nil {
 		c.cosigned = c.saved
@@ -165,7 +174,7 @@ func (c *Collector) AddReport(witness *protocol.Witness, report *fedfencev1.Repo
 	c.mutex.Lock()
 	state.status, state.reportTime = report.GetStatus(), time.Now()
 	c.mutex.Unlock()
-	c.saveCheckpoint(c.cosigned)
+	c.awaitSave(c.cosigned)
 	return state.knownSize, nil
 }
 
@@ -189,13 +198,22 @@ func (c *Collector) addLine(state *replicaState, size uint64, text, line string)
 	for _, other := range c.replicas {
 		maps.DeleteFunc(other.linesBySize, func(pendingSize uint64, _ string) bool { return pendingSize < size })
 	}
-	// No receipt shows a confirmation before the file has it.
+	// No receipt shows a confirmation before the file has it, unless the disk fails or is stalled.
 	cosigned := Checkpoint{size, text, strings.Join(lines, "") + c.list.FormatLine()}
-	c.saveCheckpoint(cosigned)
+	c.awaitSave(cosigned)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cosigned = cosigned
 	return true
+}
+
+// awaitSave returns after saveTimeout at the latest. The write then continues.
+func (c *Collector) awaitSave(cosigned Checkpoint) {
+	c.latest.Store(&cosigned)
+	_ = c.saves.AwaitWrite(context.Background(), c.saveTimeout, 0, nil, func() error {
+		c.saveCheckpoint(*c.latest.Load())
+		return nil
+	})
 }
 
 // saveCheckpoint does not fsync, which would compete with the Raft log. After a failure the next report tries again.

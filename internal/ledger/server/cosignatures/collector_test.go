@@ -4,8 +4,10 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +37,7 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 	}
 	path := filepath.Join(t.TempDir(), "file")
 	collector, list, branch := OpenCollector(path), signList(1, 0, 1, 2), byte(0)
+	collector.saveTimeout = time.Hour
 	tree := Tree{Origin: "ledger", Size: 100, GetTreeHash: func(size uint64) (tlog.Hash, error) { return tlog.Hash{byte(size)}, nil }}
 	sendReport := func(name string, seed byte, sizes ...uint64) (knownSize uint64) {
 		report := &fedfencev1.ReportWitnessRequest{Status: &fedfencev1.WitnessReplicaStatus{Name: name}, ReplicaList: list.Signed}
@@ -91,4 +94,19 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 
 	_, err := collector.AddReport(witness, &fedfencev1.ReportWitnessRequest{ReplicaList: list.Signed[1:]}, tree)
 	require.ErrorIs(t, err, ErrInvalidReport)
+
+	// The open of a FIFO blocks until it has a reader.
+	collector.saveTimeout = defaultSaveTimeout
+	require.NoError(t, syscall.Mkfifo(path+".next", 0o600))
+	for size := uint64(14); size <= 15; size++ {
+		sendReport("0", 0, size)
+		sendReport("1", 3, size)
+		require.Equal(t, size, collector.GetCheckpoint().Size, "a stalled disk stops no confirmation")
+	}
+	_, err = os.ReadFile(path + ".next")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Mode().IsRegular() && OpenCollector(path).GetCheckpoint().Size == 15
+	}, time.Minute, time.Millisecond, "the save needs no further report")
 }
