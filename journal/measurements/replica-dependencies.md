@@ -15,8 +15,8 @@ No batch of enrollments took more than 1.5 s in any run. "Continues" means that 
 | `raft/marker`, at a start | – | – | – | Continues |
 | `state/store-*/` | Continues; now also [transfers the leadership](../bugs/leader-without-checkpoint-blocks-snapshots.md) | **Blocked snapshots.** Now transfers the leadership | See the next rows | Rejoins (all of `state/`, at a start) |
 | Its tables | – | – | Exits, and rejoins | Exits, and rejoins (run only with the fix for OPTIONS) |
-| Its MANIFEST | – | – | **Blocked snapshots until the scrub.** [Now exits](../bugs/damaged-manifest-blocks-snapshots.md), and rejoins | As for the tables |
-| Its OPTIONS | – | – | Continues | **Blocked snapshots.** Now exits, and continues |
+| Its MANIFEST | – | – | **Blocked snapshots until the scrub.** [Now exits](../bugs/damaged-manifest-blocks-snapshots.md) beside a majority, and rejoins | As for the tables |
+| Its OPTIONS | – | – | Continues | **Blocked snapshots.** Now treated as a damaged MANIFEST |
 | `state/marker.*`, at a start | – | – | – | Rejoins |
 | `state/segments/`, without a segment | Continues | Continues | – | Continues |
 | `snapshots/` | **Blocked snapshots.** Now transfers the leadership | The same | – | Continues |
@@ -60,6 +60,9 @@ Also at 97813ce6, once unless stated. In the rows that count revocations, each w
 | `backup` with 2 MiB free, a read-only `snapshots/` or a damaged MANIFEST | No exit. A backup creates a checkpoint only after a segment is lost, which was not run. |
 
 The former test of a start without inodes still shows its panic: a file creation that fails with ENOSPC although `statfs` reports free inodes.
+
+Since fixed: that [panic](../bugs/inode-exhaustion-panics-replicas.md), the [exits at a checkpoint](../bugs/failed-checkpoint-ends-majority.md), the [stalled voter](../bugs/stalled-voter-withholds-acknowledgements.md),
+the [secret](../bugs/damaged-secret-refuses-codes.md) and the [blocked writes](../bugs/blocked-file-holds-reads-and-confirmations.md).
 
 ## Only read
 

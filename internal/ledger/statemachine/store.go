@@ -252,7 +252,8 @@ func (p pebbleLogger) Errorf(format string, arguments ...any) {
 func (p pebbleLogger) Fatalf(format string, arguments ...any) {
 	for _, argument := range arguments {
 		if err, _ := argument.(error); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			p.logger.Error("exiting because the ledger's disk has no free space or inodes: free some, and restart the replica", "error", err)
+			// A server's logger queues its records, and the exit would drop them.
+			fmt.Fprintf(os.Stderr, "fedfence: the ledger's disk has no free space or inodes: free some, and restart the replica: %v\n", err)
 			os.Exit(1)
 		}
 	}

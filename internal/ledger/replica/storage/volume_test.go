@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -169,7 +168,6 @@ func TestStartWithoutFreeInodesExitsAndSucceedsOnceSomeAreFree(t *testing.T) {
 	options := newOptions(nil)
 	options.FS, options.Directory = vfs.Default, os.Getenv(directoryVariable)
 	if options.Directory != "" {
-		options.Logger = slog.Default()
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpCreate {
 				return syscall.ENOSPC
