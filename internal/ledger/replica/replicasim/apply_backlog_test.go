@@ -60,3 +60,14 @@ func TestLeaderWithALongApplyLagPassesTheLeadershipOn(t *testing.T) {
 		s.waitForWrite(6*time.Second, fast)
 	})
 }
+
+func TestKnownBugVoterWithStalledAppliesGetsAnUnboundedLog(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	replicas := s.listByRole()
+	leader, stalled, healthy := replicas[0], replicas[1], replicas[2]
+	stalled.CommandApplyLatency = 5 * time.Minute
+	s.enrollPatients(leader, 2000)
+	stalled.ReceivedRaftBytes, healthy.ReceivedRaftBytes = 0, 0
+	s.enrollPatients(leader, 1000)
+	require.Greater(t, stalled.ReceivedRaftBytes, healthy.ReceivedRaftBytes/2, "if the log is now bounded, update unapplied-log-exhausts-memory.md")
+}
