@@ -178,9 +178,49 @@ func checkAddress(address string) error {
 	return nil
 }
 
+// ErrUnverifiedPeers wraps the error of ReplaceReplica if the replaced replica's peers may lack a confirmed record or the latest list.
+var ErrUnverifiedPeers = errors.New("a replacement needs two admitted peers that answer")
+
+// fetchLatestList returns the list that the replicas have stored, unless list is later, and the statuses of the result's replicas.
+// The witness directory may be an earlier copy, whose list would bring back a dropped key.
+func fetchLatestList(ctx context.Context, witness *protocol.Witness, list *protocol.WitnessList, replacedName string) (*protocol.WitnessList, []Status) {
+	statuses, latest := FetchStatuses(ctx, list), list
+	for _, status := range statuses {
+		stored, err := witness.OpenList(status.ReplicaList)
+		if err == nil && (stored.Sequence > latest.Sequence || stored.Sequence == latest.Sequence && status.Name != replacedName) {
+			latest = stored
+		}
+	}
+	if !slices.Equal(latest.Signed, list.Signed) {
+		statuses = FetchStatuses(ctx, latest)
+	}
+	return latest, statuses
+}
+
+// checkPeers returns an error unless both peers have list and a log that their admission has verified. Each confirmed record is then in one of those logs.
+func checkPeers(list *protocol.WitnessList, statuses []Status, replacedName string) error {
+	for _, status := range statuses {
+		var cause string
+		switch {
+		case status.Name == replacedName:
+			continue
+		case status.State == protocol.WitnessSilent || status.State == protocol.WitnessLost:
+			cause = status.Detail
+		case !slices.Equal(status.ReplicaList, list.Signed):
+			cause = "it has another replica list"
+		case !status.IsAdmitted && status.State != protocol.WitnessCosigning:
+			cause = "it has not replayed through the logs of its own peers"
+		default:
+			continue
+		}
+		return fmt.Errorf("%w, but %s is %s: %s", ErrUnverifiedPeers, status.Name, status.State, cause)
+	}
+	return nil
+}
+
 // ReplaceReplica gives the named replica new keys, a new directory and, unless it is empty, a new address. It returns
-// the path to which it has moved an earlier directory of that replica, or "".
-func ReplaceReplica(ctx context.Context, directory, rootPath, name, address string) (previousPath string, err error) {
+// the path to which it has moved an earlier directory of that replica, or "". skipsPeerCheck suppresses ErrUnverifiedPeers.
+func ReplaceReplica(ctx context.Context, directory, rootPath, name, address string, skipsPeerCheck bool) (previousPath string, err error) {
 	witness, list, err := LoadDirectory(directory)
 	if err != nil {
 		return "", err
@@ -192,15 +232,13 @@ func ReplaceReplica(ctx context.Context, directory, rootPath, name, address stri
 	if !root.GetPublicKey().Equal(witness.RootKey) {
 		return "", fmt.Errorf("%s is not the root key of the witness %s", rootPath, witness.Name)
 	}
-	// The directory may be an earlier copy, whose list would bring back a dropped key.
-	for _, status := range FetchStatuses(ctx, list) {
-		if stored, err := witness.OpenList(status.ReplicaList); err == nil && stored.Sequence > list.Sequence {
-			list = stored
-		}
-	}
+	list, statuses := fetchLatestList(ctx, witness, list, name)
 	index := slices.IndexFunc(list.Replicas, func(replica protocol.WitnessReplica) bool { return replica.Name == name })
 	if index < 0 {
 		return "", fmt.Errorf("replica is %q, expected %s to %s", name, list.Replicas[0].Name, list.Replicas[len(list.Replicas)-1].Name)
+	}
+	if err := checkPeers(list, statuses, name); err != nil && !skipsPeerCheck {
+		return "", err
 	}
 	if address != "" {
 		list.Replicas[index].Address = address

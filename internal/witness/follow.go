@@ -197,6 +197,9 @@ func (r *replica) cosignLog(idleDuration time.Duration) error {
 		if err := r.store.writeHead(); err != nil {
 			return err
 		}
+		r.mutex.Lock()
+		r.isAdmitted = true
+		r.mutex.Unlock()
 	}
 	if r.store.replayer.GetClusterID() != r.pinned.ID {
 		r.setState(protocol.WitnessStarting, "replaying the records before the restore of the pinned cluster")

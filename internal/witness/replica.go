@@ -72,6 +72,8 @@ type replica struct {
 	// committed is the tree of the durable log, and signedCheckpoint is the ledger's note for it.
 	committed        audit.Checkpoint
 	signedCheckpoint string
+	// isAdmitted is that of the durable head.
+	isAdmitted bool
 	// resumedConflict is the peer's tree whose halt the administrator has last ended.
 	resumedConflict peerTree
 	// cosignatures are the latest under list, in ascending size.
@@ -193,6 +195,7 @@ func (r *replica) loadState(ctx context.Context) error {
 	}
 	r.mutex.Lock()
 	r.committed, r.signedCheckpoint = r.store.head.getCheckpoint(), r.store.head.SignedCheckpoint
+	r.isAdmitted = r.store.head.IsAdmitted
 	for name, peer := range r.peers {
 		peer.cosigned = r.store.head.PeerCosignatures[name]
 	}

@@ -35,6 +35,8 @@ type Status struct {
 	Name   string `json:"name"`
 	State  string `json:"state"`
 	Detail string `json:"detail"`
+	// IsAdmitted is set once its log has included those of both peers. Before that, the log may lack confirmed records.
+	IsAdmitted bool `json:"admitted"`
 	// TreeSize and Root describe its durable log.
 	TreeSize uint64    `json:"tree_size"`
 	Root     tlog.Hash `json:"root"`
@@ -51,7 +53,7 @@ func (r *replica) getStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := Status{
-		Name: r.Replica, State: r.state, Detail: r.detail, TreeSize: r.committed.Size, Root: r.committed.Root,
+		Name: r.Replica, State: r.state, Detail: r.detail, IsAdmitted: r.isAdmitted, TreeSize: r.committed.Size, Root: r.committed.Root,
 		SignedCheckpoint: r.signedCheckpoint, PeerCosignatures: r.listPeerCosignaturesLocked(), ReplicaList: r.list.Signed,
 	}
 	if len(r.cosignatures) > 0 {

@@ -2,6 +2,7 @@ package witnessadmin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -58,16 +59,21 @@ func newInitCommand() *cobra.Command {
 
 func newReplaceCommand() *cobra.Command {
 	var rootPath, address string
+	var skipsPeerCheck bool
 	cmd := &cobra.Command{
 		Use:   "replace DIRECTORY REPLICA",
 		Short: "Give a replica new keys and an empty log, after its disk was lost, rolled back or stolen",
 		Long: `Sign a replica list with new keys for REPLICA, and write its new directory. At its first start both peers
-drop the old key, and it replays through both their checkpoints before it cosigns. It needs the root key.`,
+drop the old key, and it replays through both their checkpoints before it cosigns. It needs the root key.
+Both peers must answer, and neither may be lost or still waiting to complete its own replacement.`,
 		Example: "  fedfence witness replace clinic-witness witness-1 --root /mnt/offline/root.pem",
 		Args:    command.RequireArguments(2, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			directory, name := arguments[0], arguments[1]
-			previousPath, err := witness.ReplaceReplica(cmd.Context(), directory, cmp.Or(rootPath, filepath.Join(directory, witness.RootFileName)), name, address)
+			previousPath, err := witness.ReplaceReplica(cmd.Context(), directory, cmp.Or(rootPath, filepath.Join(directory, witness.RootFileName)), name, address, skipsPeerCheck)
+			if errors.Is(err, witness.ErrUnverifiedPeers) {
+				return fmt.Errorf("%w. Start or repair that peer first. With --confirm-unverified-peers, the witness can forget confirmed revocations", err)
+			}
 			if previousPath != "" {
 				fmt.Fprintf(cmd.OutOrStdout(), "The earlier directory is now %s.\n", previousPath)
 			}
@@ -79,6 +85,7 @@ drop the old key, and it replays through both their checkpoints before it cosign
 	}
 	cmd.Flags().StringVar(&rootPath, "root", "", "the witness's root `file` (default: root.pem in DIRECTORY)")
 	cmd.Flags().StringVar(&address, "address", "", "the replica's new `HOST:PORT` (default: unchanged)")
+	cmd.Flags().BoolVar(&skipsPeerCheck, "confirm-unverified-peers", false, "replace although a peer is lost, silent or new; the witness can then forget confirmed revocations")
 	return cmd
 }
 

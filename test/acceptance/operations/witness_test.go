@@ -104,9 +104,9 @@ func (e witnessedExchange) killNodes(names ...string) {
 	}
 }
 
-func (e witnessedExchange) replaceReplica(name string) {
+func (e witnessedExchange) replaceReplica(name string, flags ...string) {
 	e.killNodes(name)
-	clustertest.RequireOutput(e.T, e.Directory, "witness", "replace", e.witnessDirectory, name)
+	clustertest.RequireOutput(e.T, e.Directory, append([]string{"witness", "replace", e.witnessDirectory, name}, flags...)...)
 	e.restartNodes(name)
 }
 
@@ -292,7 +292,8 @@ func TestRolledBackWitnessReplicaNeverSignsAgain(t *testing.T) {
 	firstList, err := os.ReadFile(listPath)
 	require.NoError(t, err)
 	e.killNodes("witness-2")
-	e.replaceReplica("witness-0")
+	clustertest.RequireFailure(t, "witness-2 is silent", e.Directory, "witness", "replace", e.witnessDirectory, "witness-0")
+	e.replaceReplica("witness-0", "--confirm-unverified-peers")
 	e.waitForState(protocol.WitnessStarting, "waiting for an answer from witness-2", "witness-0")
 	position = e.revokeAll(p)
 	e.waitForLogs(position, "witness-1")
@@ -303,6 +304,20 @@ func TestRolledBackWitnessReplicaNeverSignsAgain(t *testing.T) {
 
 	// An outdated witness directory does not bring back the dropped key.
 	require.NoError(t, os.WriteFile(listPath, firstList, 0o600))
+	e.replaceReplica("witness-1")
+	e.waitForCosignatures(p, e.revokeAll(p), witnessNames...)
+
+	// Nor does another list of the peers' sequence, which was signed while they were down.
+	secondList, err := os.ReadFile(listPath)
+	require.NoError(t, err)
+	e.replaceReplica("witness-0")
+	e.waitForCosignatures(p, e.revokeAll(p), witnessNames...)
+	require.NoError(t, os.WriteFile(listPath, secondList, 0o600))
+	e.killNodes(witnessNames...)
+	e.replaceReplica("witness-1", "--confirm-unverified-peers")
+	e.restartNodes("witness-0", "witness-2")
+	e.waitForState(protocol.WitnessCosigning, "", "witness-2")
+	e.waitForCosignatures(p, e.revokeAll(p), "witness-0", "witness-2")
 	e.replaceReplica("witness-1")
 	e.waitForCosignatures(p, e.revokeAll(p), witnessNames...)
 
@@ -356,6 +371,8 @@ func TestForkHaltsTheWitnessAndRaisesTheAlert(t *testing.T) {
 	e.replaceReplica("witness-1")
 	e.waitForState(protocol.WitnessHalted, "fork: witness-0", "witness-1")
 	require.Empty(t, e.fetchStatus("witness-1").Cosigned)
+	// witness-0 now has the only log with the confirmed revocation.
+	clustertest.RequireFailure(t, "witness-1 is halted: it has not replayed", e.Directory, "witness", "replace", e.witnessDirectory, "witness-0")
 	require.False(t, e.getCosigning(p, position).IsCosigned)
 }
 
