@@ -8,4 +8,4 @@
 - **Rejected, by argument:** A warning from the share of clamped residuals. Normal errors have up to 5% too, and noise hides a share whose bias is several standard errors.
 - **Test:** `TestPrivateLinearFitOfASkewedOutcomeCoversTheDifferenceOfTheMeans` and `TestPrivateLinearFitClampsItsLabelOnlyToAStatedRange`.
 - **Cost:** Margins grow with the range: 1.8 times for normal errors in about ±3 deviations, and 4 to 6 times for that cost in 0 to 100.
-  The unreleased `coefficients/1` changed, so a private linear result from an earlier commit is now shown with a wrong margin and range.
+  The unreleased `coefficients/1` changed, so it [needed a new kind](regression-kind-changed-meaning.md).

@@ -8,30 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// None of the 20 patients of the category has an event, so no finite estimate exists.
-func TestKnownBugSeparatedFitHasAFiniteIntervalAtADropoutOf30Percent(t *testing.T) {
-	t.Parallel()
-	finiteCount := 0
-	for seed := range uint64(60) {
-		random := rand.New(rand.NewPCG(seed, 10))
-		devices := drawDevices(random, 400)
-		for i, records := range devices {
-			if records[0][4] = 0; i < 20 {
-				records[0][4], records[0][5] = 1, 0
-			}
-		}
-		fit := runExactFit(t, len(trueSlopes), func() [][][]float64 {
-			random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
-			return devices[:280]
-		})
-		if fit.HasConverged && fit.Coefficients[5].Interval != nil {
-			finiteCount++
-		}
-	}
-	t.Logf("%d of 60 fits have a finite interval", finiteCount)
-	require.Positive(t, finiteCount, "if separation is now always found, update separated-fit-converges.md")
-}
-
 func TestKnownBugPrivateIntervalsThatNoiseLetsThroughOftenMissTheTruth(t *testing.T) {
 	t.Parallel()
 	const logOddsRatio, start = -4, -2.8
@@ -58,4 +34,19 @@ func TestKnownBugFitOfSmallCohortsFromManyPatientsDoesNotConverge(t *testing.T) 
 	}
 	t.Logf("%d of 20 fits have not converged", unconvergedCount)
 	require.Positive(t, unconvergedCount, "if all now converge, update fit-never-converges-with-dropout.md")
+}
+
+// The outlier agrees with the slope of the other records, so the estimate is finite.
+func TestKnownBugOutlierIsNotSeparation(t *testing.T) {
+	random := rand.New(rand.NewPCG(0, 14))
+	devices := [][][]float64{{{3, 1}}}
+	for range 200 {
+		x := random.NormFloat64()
+		devices = append(devices, [][]float64{{x / 10_000, drawEvent(random, 0.5*x)}})
+	}
+	require.True(t, fitAllDevices(t, 1, devices).IsSeparated, "if the estimate is now finite, update shortened-step-converges.md")
+}
+
+func TestKnownBugSeparatedFitRarelyStopsEarly(t *testing.T) {
+	require.True(t, hasFiniteSeparatedInterval(t, 1354), "if separation is now always found, update separated-fit-converges.md")
 }

@@ -27,8 +27,10 @@ const (
 	// KindRanking, KindSubgroups, KindRegression and KindSurvival are those of the types with these names.
 	KindRanking    = "evaluation/3"
 	KindSubgroups  = "evaluation/4"
-	KindRegression = "coefficients/1"
+	KindRegression = "coefficients/2"
 	KindSurvival   = "survival/1"
+	// kindRegressionVersion1 has other vectors than KindRegression. Its results are readable, but no device answers it.
+	kindRegressionVersion1 = "coefficients/1"
 )
 
 // FormatKind returns a kind without its version.
@@ -133,6 +135,11 @@ func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, e
 	default:
 		return nil, fmt.Errorf("query has the kind %q, which this release does not know", kind)
 	}
+	return decodeDefinition(definition, encoded, valueCount)
+}
+
+// decodeDefinition fills and returns definition.
+func decodeDefinition(definition Definition, encoded []byte, valueCount int) (Definition, error) {
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(definition); err != nil {

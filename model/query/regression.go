@@ -37,9 +37,13 @@ type Regression struct {
 	// ScoreGain and InformationGain divide the norm of a vector under a RecordLimit. ChooseGains sets them.
 	ScoreGain       float64 `json:"score_gain"`
 	InformationGain float64 `json:"information_gain"`
-	// PreviousDecrement is the Newton decrement of the unconverged round without noise that gave Start, or 0. Devices ignore it.
+	// PreviousDecrement is the Newton decrement of the unconverged round without noise that gave Start, or 0 if its step was
+	// shortened. PreviousChecksum identifies the records of that round. Devices ignore both.
 	PreviousDecrement float64 `json:"previous_decrement,omitzero"`
+	PreviousChecksum  float64 `json:"previous_checksum,omitzero"`
 
+	// isVersion1 marks a stored result of kindRegressionVersion1. That has no moments, and a RecordLimit clamped its residuals instead of its outcomes.
+	isVersion1 bool
 	// plannedObservations are the synthetic records of ChooseGains, which precede its change of the centers.
 	plannedObservations []observation
 }
@@ -76,13 +80,13 @@ func (r *Regression) countInformationValues() int {
 }
 
 // CountValues implements Definition. Without a RecordLimit, the vector ends with the outer product of the device's score,
-// and 1 if the device has a complete record.
+// 1 if the device has a complete record, and the moments.
 func (r *Regression) CountValues() int {
 	count := 1 + r.CountCoefficients() + r.countInformationValues()
 	if r.isBounded() {
 		return count
 	}
-	return count + countTriangle(r.CountCoefficients()) + 1
+	return count + countTriangle(r.CountCoefficients()) + 1 + r.countMoments()
 }
 
 func (r *Regression) listVariables() []Variable {
@@ -135,16 +139,19 @@ func (r *Regression) ComputeValues(cellsByColumn map[string][]string) ([]float64
 func (r *Regression) sumRecords(records [][]float64) []float64 {
 	values := make([]float64, r.CountValues())
 	o, terms := r.newObservation(), r.newTerms()
+	momentsIndex := len(values) - r.countMoments()
 	for _, record := range records {
 		if r.FollowUp == nil || record[len(record)-1] >= 0 {
 			r.fillObservation(o, record)
-			r.addObservation(values, o, terms)
+			if r.addObservation(values, o, terms); !r.isBounded() {
+				addMoments(values[momentsIndex:], o)
+			}
 		}
 	}
 	if !r.isBounded() {
 		score := values[1:][:len(r.Start)]
-		addTriangle(values[len(values)-1-countTriangle(len(score)):], score, 1)
-		values[len(values)-1] = min(values[0], 1)
+		addTriangle(values[momentsIndex-1-countTriangle(len(score)):], score, 1)
+		values[momentsIndex-1] = min(values[0], 1)
 	}
 	return scaleValues(values, r.computeScale()*r.computeRecordWeight(int(values[0])))
 }

@@ -49,10 +49,12 @@ type Coefficient struct {
 
 // newtonStep solves the sums of a Regression, in its standardized units. journal/decisions/inference.md derives its rules.
 type newtonStep struct {
+	inputScales
 	score, step []float64
 	// inverse is that of the information matrix, whose eigenvalues are raised to its noise.
 	// unresolved projects onto those directions, or without noise onto the collinear ones.
 	inverse, unresolved *mat.SymDense
+	information         *mat.SymDense
 	// scoreProducts is nil under a RecordLimit.
 	scoreProducts                      *mat.SymDense
 	scoreVariance, informationVariance float64
@@ -64,7 +66,8 @@ type newtonStep struct {
 	slopeNorm float64
 	// clusterCount is the number of devices with a complete record. It is 0 under a RecordLimit.
 	clusterCount, previousDecrement float64
-	isLinear                        bool
+	// hasSameRecords is set if the records are known to be those of the previous round.
+	isLinear, hasSameRecords bool
 	// inputs has an element for each slope if the sums have noise, unless that hides totalInformation.
 	inputs []inputMoments
 }
@@ -72,13 +75,13 @@ type newtonStep struct {
 const (
 	// maxExactDecrement is that of a step of a tenth of a standard error.
 	maxExactDecrement = 0.01
-	// maxExactStep bounds each standardized coefficient's last step. Under separation, only the decrement vanishes.
+	// maxExactStep bounds each coefficient's last step, times its leverage. Under separation, only the decrement vanishes.
 	maxExactStep = 0.1
 	// remainderFactor is that of the second order in a Taylor series. maxRemainder bounds that term, in standard errors.
 	remainderFactor, maxRemainder = 0.5, 0.5
 )
 
-func (r *Regression) solveSums(sums []noisySum) *newtonStep {
+func (r *Regression) solveSums(recordCount noisySum, sums []noisySum) *newtonStep {
 	size, interceptCount := len(r.Start), r.countIntercepts()
 	s := &newtonStep{
 		score: make([]float64, size), step: make([]float64, size), inverse: mat.NewSymDense(size, nil), unresolved: mat.NewSymDense(size, nil),
@@ -106,6 +109,8 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 		s.scoreProducts = readMatrix(r.ScoreGain*r.ScoreGain, 0)
 		s.clusterCount = readValue(1)
 	}
+	s.inputScales = r.measureScales(sums, recordCount.value)
+	s.hasSameRecords = s.hasChecksum(r.PreviousChecksum)
 	for i := range interceptCount {
 		s.totalInformation += information.At(i, i)
 	}
@@ -113,6 +118,7 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 	if !(noisySum{value: s.totalInformation, variance: float64(interceptCount) * s.informationVariance}).isSignificant() {
 		minEigenvalue = math.Inf(1)
 	}
+	s.information = information
 	s.invertInformation(information, minEigenvalue)
 	if s.informationVariance > 0 && !math.IsInf(minEigenvalue, 1) {
 		s.measureInputs(information, r.Predictors)
@@ -122,6 +128,8 @@ func (r *Regression) solveSums(sums []noisySum) *newtonStep {
 	switch noise := math.Sqrt(s.informationVariance); {
 	case !r.isLinear():
 		s.dispersion = min(max(dispersionSum, noise)/s.totalInformation, 1)
+	case r.isBounded() && r.isVersion1:
+		s.dispersion = max(dispersionSum, noise) / s.totalInformation
 	case r.isBounded():
 		s.dispersion = squaredResidualUnit * max(dispersionSum, noise) / s.totalInformation
 	default:
@@ -158,45 +166,77 @@ func (s *newtonStep) isSeparated() bool {
 		return true
 	}
 	for i := range s.step {
-		contrast := mat.NewVecDense(len(s.step), nil)
-		if contrast.SetVec(i, 1); s.hasVanishingResiduals(contrast) {
+		if s.hasVanishingResiduals(s.selectCoefficient(i)) {
 			return true
 		}
 	}
 	return false
 }
 
+func (s *newtonStep) selectCoefficient(index int) *mat.VecDense {
+	contrast := mat.NewVecDense(len(s.step), nil)
+	contrast.SetVec(index, 1)
+	return contrast
+}
+
+// computeLongStep returns the change of contrast that corresponds to maxExactStep.
+func (s *newtonStep) computeLongStep(contrast *mat.VecDense) float64 {
+	return maxExactStep * floats.Norm(floats.DivTo(make([]float64, len(s.step)), contrast.RawVector().Data, s.leverages), 2)
+}
+
 // hasVanishingDecrement reports whether a long step remains although the decrement is small. Each step
-// then divides the decrement by e, where one toward a finite optimum would square it.
+// then divides the decrement by e, where one toward a finite optimum would square it. An extreme record that approaches
+// saturation does that too, but the residuals of the other records then remain.
 func (s *newtonStep) hasVanishingDecrement() bool {
-	const minDecrementRatio = 0.2
-	decrement := floats.Dot(s.score, s.step)
-	return s.hasLongStep() && decrement <= maxExactDecrement && s.previousDecrement > 0 && decrement > minDecrementRatio*s.previousDecrement
+	const minDecrementRatio, maxVarianceRatio = 0.2, 0.02
+	decrement, step := floats.Dot(s.score, s.step), mat.NewVecDense(len(s.step), s.step)
+	return s.hasLongStep() && decrement <= maxExactDecrement && s.previousDecrement > 0 && decrement > minDecrementRatio*s.previousDecrement &&
+		(s.scoreProducts == nil || !s.hasSameRecords || mat.Inner(step, s.scoreProducts, step) < maxVarianceRatio*decrement)
 }
 
 // hasVanishingResiduals detects separation where changing contributors keep the decrement up. Along contrast, a long step
 // remains, and the squared residuals are far below their expected value, because no record contradicts that step.
 func (s *newtonStep) hasVanishingResiduals(contrast *mat.VecDense) bool {
-	const maxVarianceRatio, minClustersPerCoefficient = 0.2, 5
-	if s.isLinear || !s.hasStalled() || s.clusterCount < minClustersPerCoefficient*float64(len(s.step)) {
+	const maxVarianceRatio = 0.2
+	return s.hasStalled() && math.Abs(floats.Dot(contrast.RawVector().Data, s.step)) > s.computeLongStep(contrast) && s.hasSmallResiduals(contrast, maxVarianceRatio)
+}
+
+// hasSmallResiduals reports whether the sandwich variance of contrast is below maxVarianceRatio times the model's.
+func (s *newtonStep) hasSmallResiduals(contrast *mat.VecDense, maxVarianceRatio float64) bool {
+	const minClustersPerCoefficient = 5
+	if s.isLinear || s.clusterCount < minClustersPerCoefficient*float64(len(s.step)) {
 		return false
 	}
 	var influence mat.VecDense
 	influence.MulVec(s.inverse, contrast)
-	return math.Abs(floats.Dot(contrast.RawVector().Data, s.step)) > maxExactStep*contrast.Norm(2) &&
-		mat.Inner(&influence, s.scoreProducts, &influence) < maxVarianceRatio*mat.Dot(contrast, &influence)
+	return mat.Inner(&influence, s.scoreProducts, &influence) < maxVarianceRatio*mat.Dot(contrast, &influence)
 }
 
-// hasStalled reports whether the decrement has stopped falling, and the step's error of the second order is below half a standard error.
+// hasStalled reports whether other contributors keep the decrement from falling, and the step's error of the second order is below half a standard error.
 func (s *newtonStep) hasStalled() bool {
 	const minStalledRatio = 0.5
 	decrement := floats.Dot(s.score, s.step)
-	return s.previousDecrement > 0 && decrement >= minStalledRatio*s.previousDecrement &&
+	return !s.hasSameRecords && s.previousDecrement > 0 && decrement >= minStalledRatio*s.previousDecrement &&
 		remainderFactor*decrement/math.Sqrt(s.totalInformation) <= maxRemainder*s.dispersion
 }
 
 func (s *newtonStep) hasLongStep() bool {
-	return !s.isLinear && floats.Norm(s.step, math.Inf(1)) > maxExactStep
+	return !s.isLinear && floats.Norm(floats.MulTo(make([]float64, len(s.step)), s.step, s.leverages), math.Inf(1)) > maxExactStep
+}
+
+// hasInexactCoefficient reports whether the step is too long for some coefficient that is not known to diverge. A few
+// records can determine a coefficient, and their error of the second order is then far above that of the mean record.
+func (s *newtonStep) hasInexactCoefficient() bool {
+	// A coefficient that diverges changes the linear predictor by at least 1 in each step, of which other coefficients can take a part.
+	const maxPredictorChange = 0.6
+	for i, step := range s.step {
+		change := 2 * s.leverages[i] * math.Abs(step)
+		isExact := change <= maxPredictorChange && remainderFactor*change*math.Abs(step) <= maxRemainder*math.Sqrt(s.inverse.At(i, i))
+		if !s.isLinear && !isExact && !s.hasVanishingResiduals(s.selectCoefficient(i)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasConverged requires, without noise, a step below a tenth of a standard error. With noise, or once other contributors keep the
@@ -205,13 +245,13 @@ func (s *newtonStep) hasConverged() bool {
 	const noiseLevel = 0.99
 	size, decrement := float64(len(s.score)), floats.Dot(s.score, s.step)
 	switch {
-	case s.inverse.Trace() == 0:
+	case s.inverse.Trace() == 0 || s.isIllConditioned:
 		return false
 	case s.scoreVariance > 0:
 	case decrement <= maxExactDecrement*s.dispersion:
 		return !s.hasLongStep() || s.isSeparated()
 	default:
-		return s.hasStalled()
+		return s.hasStalled() && !s.hasInexactCoefficient()
 	}
 	noiseDecrement := s.scoreVariance * s.inverse.Trace()
 	remainder := remainderFactor * (decrement - noiseDecrement) / math.Sqrt(s.totalInformation)
@@ -232,8 +272,10 @@ func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) fl
 	influence.MulVec(s.inverse, contrast)
 	variance := s.designEffect * s.dispersion * mat.Dot(contrast, influence)
 	// The standard error of a coefficient that diverges is at least its step over the root of the decrement.
-	diverges := s.hasVanishingDecrement() && variance > maxExactStep*maxExactStep/maxExactDecrement*mat.Dot(contrast, contrast)
-	if diverges || s.hasVanishingResiduals(contrast) {
+	diverges := s.hasVanishingDecrement() && math.Sqrt(variance*maxExactDecrement) > s.computeLongStep(contrast)
+	// A category that diverges together with its reference has no long step, but vanishing residuals.
+	const maxSeparatedVarianceRatio = 0.5
+	if diverges || s.hasVanishingResiduals(contrast) || s.hasSmallResiduals(contrast, maxSeparatedVarianceRatio) && s.isSeparated() {
 		return math.NaN()
 	}
 	if clusterCount > 0 {
@@ -259,10 +301,10 @@ func (r *Regression) getFamily() string {
 }
 
 func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
-	solved, clusterCount := r.solveSums(sums), 0.0
+	solved, clusterCount := r.solveSums(recordCount, sums), 0.0
 	fit := &Fit{Family: r.getFamily(), IsClustered: solved.clusterCount > 1 && recordCount.value > solved.clusterCount, IsSeparated: solved.isSeparated()}
 	// One step solves least squares from any start.
-	fit.HasConverged, report.Fit = solved.hasConverged() || r.isLinear() && !r.isBounded() && !fit.IsClustered, fit
+	fit.HasConverged, report.Fit = solved.hasConverged() || r.isLinear() && !r.isBounded() && !fit.IsClustered && !solved.isIllConditioned, fit
 	if fit.IsClustered {
 		clusterCount = solved.clusterCount
 	}
@@ -274,7 +316,7 @@ func (r *Regression) fillReport(report *Report, recordCount noisySum, sums []noi
 	if r.isLinear() {
 		unit, origin = r.Outcome.Scales[0], r.Outcome.Centers[0]
 		distribution = distuv.StudentsT{Sigma: 1, Nu: max(recordCount.value-float64(len(r.Start)), 1)}
-		if r.isBounded() {
+		if r.isBounded() && !r.isVersion1 {
 			fit.OutcomeRange = &Range{origin - maxOutcome*unit, origin + maxOutcome*unit}
 		}
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/floats"
+
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // runExactFit repeats a logistic regression without privacy until it converges, for at most 12 rounds.
@@ -50,14 +53,78 @@ func TestDevicesWithoutACompleteRecordDoNotChangeTheStandardErrors(t *testing.T)
 	require.Equal(t, expected, fitAllDevices(t, len(trueSlopes), append(devices, make([][][]float64, 350)...)))
 }
 
-func TestRegressionResultWithoutADeviceCountIsReadable(t *testing.T) {
+func TestRegressionVersion1IsReadableButNotAnswered(t *testing.T) {
 	p, random := population{200, 0, -1, 0}, rand.New(rand.NewPCG(2, 5))
 	regression := p.planRegression(random, 1)
 	sums := regression.sumRecords(p.drawRecords(random, trueSlopes))
-	sums[len(sums)-1] = 200
-	expected, _ := publishSums(t, regression, sums, 200, 0, nil)
-	actual, _ := publishSums(t, regression, sums[:len(sums)-1], 200, 0, nil)
-	require.Equal(t, expected, actual)
+	countIndex := len(sums) - regression.countMoments() - 1
+	sums[countIndex] = 200
+	expected, metadata := publishSums(t, regression, sums, 200, 0, nil)
+	for _, valueCount := range []int{countIndex, countIndex + 1} {
+		stored, err := tensor.ParseQueryResult(metadata[tensor.QueryResultKey])
+		require.NoError(t, err)
+		stored.Kind, stored.Sums = kindRegressionVersion1, stored.Sums[:valueCount]
+		encoded, err := json.Marshal(stored)
+		require.NoError(t, err)
+		definition, result, err := parseResult(string(encoded))
+		require.NoError(t, err)
+		require.Equal(t, expected.Fit, newReport(definition, result).Fit)
+		_, err = ParseDefinition(stored.Kind, stored.Definition, valueCount)
+		require.ErrorContains(t, err, "does not know", "a device must not answer version 1")
+	}
+}
+
+// The reference fit has the same column at a scale of 1, and continues after it has converged.
+func TestFitOfASkewedOrBadlyScaledColumnIsExact(t *testing.T) {
+	for _, test := range []struct{ offset, scale float64 }{{-2.9, 0.06}, {0, 1e-8}, {1, 1e-8}, {0, 1e7}} {
+		for seed := range uint64(5) {
+			random := rand.New(rand.NewPCG(seed, 12))
+			var records, scaledRecords [][]float64
+			for range 1000 {
+				x, z := random.NormFloat64(), math.Exp(1.2*random.NormFloat64())
+				event := drawEvent(random, -2.5+0.5*x-0.5*z)
+				records, scaledRecords = append(records, []float64{x, z, event}), append(scaledRecords, []float64{x, test.offset + test.scale*z, event})
+			}
+			reference := &Regression{Outcome: eventOutcome, Predictors: slices.Repeat([]Variable{NewVariable(Column{Range: Range{-3, 3}})}, 2)}
+			reference.ChooseGains(Assumptions{})
+			var solved *newtonStep
+			for range 50 {
+				sums := make([]noisySum, reference.CountValues())
+				for i, value := range reference.sumRecords(records) {
+					sums[i].value = value
+				}
+				solved = reference.solveSums(sums[0], sums[1:])
+				reference.addStep(solved.step, nil)
+			}
+			fit := fitAllDevices(t, 2, slices.Collect(slices.Chunk(scaledRecords, 1)))
+			require.True(t, fit.HasConverged && !fit.IsSeparated, "%v, seed %d", test, seed)
+			for i, scale := range []float64{1, test.scale} {
+				coefficient, deviation := fit.Coefficients[1+i], math.Sqrt(solved.inverse.At(1+i, 1+i))
+				require.NotNil(t, coefficient.Interval, "%v, seed %d", test, seed)
+				require.InDelta(t, reference.Start[1+i], scale*coefficient.Value, 0.01*deviation, "%v, seed %d", test, seed)
+				require.InEpsilon(t, deviation, scale**coefficient.StandardError, 0.05, "%v, seed %d", test, seed)
+			}
+		}
+	}
+}
+
+// Neither the reference nor the first indicator has an event, so the difference of the two has no estimate.
+func TestCategoryThatDivergesWithItsReferenceHasNoEstimate(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 13))
+		devices := make([][][]float64, 300)
+		for i := range devices {
+			if devices[i] = [][]float64{{0, 1, drawEvent(random, -1)}}; i < 60 {
+				devices[i] = [][]float64{{float64(i % 2), 0, 0}}
+			}
+		}
+		fit := runExactFit(t, 2, func() [][][]float64 {
+			random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+			return devices[:270]
+		})
+		require.True(t, fit.IsSeparated, seed)
+		require.Nil(t, fit.Coefficients[1].Interval, seed)
+	}
 }
 
 func TestFitConvergesIfTheContributorsDifferBetweenRounds(t *testing.T) {
@@ -275,4 +342,26 @@ func TestFitConvergesIfTwoCohortsAlternate(t *testing.T) {
 	}
 	t.Log(convergedCount, "fits converged")
 	require.GreaterOrEqual(t, convergedCount, 34)
+}
+
+// hasFiniteSeparatedInterval fits a category without an event, at a dropout of 30%.
+func hasFiniteSeparatedInterval(t *testing.T, seed uint64) bool {
+	random := rand.New(rand.NewPCG(seed, 10))
+	devices := drawDevices(random, 400)
+	for i, records := range devices {
+		if records[0][4] = 0; i < 20 {
+			records[0][4], records[0][5] = 1, 0
+		}
+	}
+	fit := runExactFit(t, len(trueSlopes), func() [][][]float64 {
+		random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+		return devices[:280]
+	})
+	return fit.HasConverged && fit.Coefficients[5].Interval != nil
+}
+
+func TestSeparatedFitHasNoFiniteIntervalAtADropoutOf30Percent(t *testing.T) {
+	for seed := range uint64(60) {
+		require.False(t, hasFiniteSeparatedInterval(t, seed), seed)
+	}
 }

@@ -79,15 +79,32 @@ func (r *Regression) sumObservations(observations []observation) []float64 {
 	return values
 }
 
-// addStep shortens a step so that it cannot overshoot far, and reports its largest change.
-func (r *Regression) addStep(step []float64) float64 {
+// addStep shortens a step so that it cannot overshoot far. leverages may be nil for ones.
+func (r *Regression) addStep(step, leverages []float64) (isShortened bool) {
 	const maxChange = 2
-	change, factor := floats.Norm(step, math.Inf(1)), 1.0
+	changes, factor := slices.Clone(step), 1.0
+	if leverages != nil {
+		floats.Mul(changes, leverages)
+	}
 	if !r.isLinear() {
-		factor = min(1, maxChange/change)
+		factor = min(1, maxChange/floats.Norm(changes, math.Inf(1)))
 	}
 	floats.AddScaled(r.Start, factor, step)
-	return change
+	return factor < 1
+}
+
+// listStepLeverages lowers the leverage of a slope that grows, because the records that it has saturated no longer limit the step.
+func (s *newtonStep) listStepLeverages(start []float64) []float64 {
+	if s.meanSquares == nil || s.rescaled != nil {
+		return nil
+	}
+	leverages := slices.Clone(s.leverages)
+	for i, meanSquare := range s.meanSquares {
+		if meanSquare > 0 && start[i]*s.step[i] > 0 && s.totalInformation > 0 {
+			leverages[i] *= min(1, math.Sqrt(s.information.At(i, i)/s.totalInformation/meanSquare))
+		}
+	}
+	return leverages
 }
 
 // FitStart sets Start to the coefficients that best imitate a trained model of any architecture. valuesByColumn is from DrawValues.
@@ -105,10 +122,11 @@ func (r *Regression) FitStart(valuesByColumn map[string][]float64, predictions [
 	exact.RecordLimit, exact.ScoreGain, exact.InformationGain = RecordLimit{}, 1, 1
 	for range maxIterationCount {
 		sums := make([]noisySum, 0, exact.CountValues())
-		for _, value := range exact.sumObservations(observations)[1:] {
+		for _, value := range exact.sumObservations(observations) {
 			sums = append(sums, noisySum{value: value})
 		}
-		if r.addStep(exact.solveSums(sums).step) < tolerance {
+		step := exact.solveSums(sums[0], sums[1:]).step
+		if r.addStep(step, nil); floats.Norm(step, math.Inf(1)) < tolerance {
 			return
 		}
 	}
@@ -125,19 +143,33 @@ func (r *Regression) ContinueFit(metadata map[string]string) {
 		!slices.EqualFunc(previous.Predictors, r.Predictors, haveSameCategories) {
 		return
 	}
-	if solved := previous.solveSums(decodeSums(previous, result)[1:]); solved.scoreVariance == 0 || !solved.hasConverged() {
-		if solved.scoreVariance == 0 && !solved.hasConverged() {
-			r.PreviousDecrement = floats.Dot(solved.score, solved.step)
-			// The decrement rises if cohorts with different optima alternate. Half a step is nearer to both, and quarters it.
-			if previous.PreviousDecrement > 0 && r.PreviousDecrement >= previous.PreviousDecrement {
-				scaleValues(solved.step, 0.5)
-				r.PreviousDecrement /= 4
-			}
-		}
-		previous.addStep(solved.step)
-		previous.replacePredictors(r.Predictors)
-		r.Start = previous.Start
+	sums := decodeSums(previous, result)
+	solved := previous.solveSums(sums[0], sums[1:])
+	if solved.scoreVariance > 0 && solved.hasConverged() {
+		return
 	}
+	if solved.scoreVariance == 0 && solved.rescaled == nil && !solved.hasConverged() {
+		r.PreviousDecrement, r.PreviousChecksum = floats.Dot(solved.score, solved.step), solved.checksum
+		// The decrement rises if cohorts with different optima alternate. Half a step is nearer to both, and quarters it.
+		if previous.PreviousDecrement > 0 && r.PreviousDecrement >= previous.PreviousDecrement {
+			scaleValues(solved.step, 0.5)
+			r.PreviousDecrement /= 4
+		}
+	}
+	if previous.addStep(solved.step, solved.listStepLeverages(previous.Start)) {
+		r.PreviousDecrement = 0
+	}
+	// The step is then inaccurate, and a slope can saturate all predictions.
+	if solved.isIllConditioned {
+		clear(previous.Start)
+	}
+	// Only a fit without a RecordLimit keeps the measured scales. With one, the scales set the weights and the noise.
+	if r.isBounded() || previous.countMoments() == 0 {
+		previous.replacePredictors(r.Predictors)
+	} else if solved.rescaled != nil {
+		previous.replacePredictors(solved.rescaled)
+	}
+	r.Predictors, r.Start = previous.Predictors, previous.Start
 }
 
 // replacePredictors converts Start to other centers and scales of the same columns.

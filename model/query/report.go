@@ -59,11 +59,15 @@ func parseResult(encoded string) (Definition, tensor.QueryResult, error) {
 	if err != nil {
 		return nil, result, err
 	}
-	definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
-	if err != nil && result.Kind == KindRegression {
+	if result.Kind != kindRegressionVersion1 {
+		definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+		return definition, result, err
+	}
+	definition, err := decodeDefinition(&Regression{isVersion1: true}, result.Definition, len(result.Sums))
+	if err != nil {
 		// The first results of cluster version 4 lack the number of devices with a complete record.
 		result.Sums = append(result.Sums, tensor.FixedWidthFloat(result.ContributorCount))
-		definition, err = ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+		definition, err = decodeDefinition(&Regression{isVersion1: true}, result.Definition, len(result.Sums))
 	}
 	return definition, result, err
 }

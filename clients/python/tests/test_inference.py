@@ -61,6 +61,6 @@ def test_researcher_gets_coefficients_and_subgroups_from_a_python_device(cluster
     groups = wait_until(lambda: try_query("evaluate", by="x<5"))["groups"]
     assert [(group["name"], group["record_count"]["value"]) for group in groups] == [("x < 5", 4), ("x >= 5", 0)]
     assert [result["kind"] for result in fedfence.list_results(study.id, **connection)] == [
-        "coefficients/1",
+        "coefficients/2",
         "evaluation/4",
     ]

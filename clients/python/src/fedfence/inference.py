@@ -177,6 +177,7 @@ class _Derivatives:
     variances: Vector
     max_residuals: Vector
     max_variances: Vector
+    outcomes: Vector
 
 
 @dataclass(frozen=True)
@@ -189,6 +190,7 @@ class Regression:
     follow_up: FollowUp | None = None
     max_records: int = 0
     previous_decrement: float = 0
+    previous_checksum: float = 0
 
     def _count_intercepts(self) -> int:
         return len(self.follow_up.intervals) if self.follow_up else 1
@@ -212,18 +214,20 @@ class Regression:
     def count_values(self) -> int:
         triangle_size = math.comb(len(self.start) + 1, 2)
         information_size = triangle_size - math.comb(self._count_intercepts(), 2)
-        return 2 + len(self.start) + information_size + (0 if self.max_records else triangle_size + 1)
+        moment_count = 3 * (len(self.start) - self._count_intercepts()) + 1
+        return 2 + len(self.start) + information_size + (0 if self.max_records else triangle_size + 1 + moment_count)
 
     def _compute_derivatives(self, predicted: Vector, rows: Vector) -> _Derivatives:
         outcomes, ones = rows[:, len(self.predictors)], np.ones_like(predicted)
         if not self.outcome.categories:
             limit = _MAX_OUTCOME if self.max_records else math.inf
-            residuals = self.outcome.compute_inputs(outcomes).clip(-limit, limit) - predicted
-            return _Derivatives(residuals, ones, _MAX_OUTCOME + abs(predicted), ones)
+            outcomes = self.outcome.compute_inputs(outcomes).clip(-limit, limit)
+            return _Derivatives(outcomes - predicted, ones, _MAX_OUTCOME + abs(predicted), ones, outcomes)
         if not self.follow_up:
             probabilities = np.exp(-np.logaddexp(0, -predicted))
             variances, max_residuals = probabilities * (1 - probabilities), np.maximum(probabilities, 1 - probabilities)
-            return _Derivatives(outcomes[:, None] - probabilities, variances, max_residuals, variances)
+            outcomes = outcomes[:, None]
+            return _Derivatives(outcomes - probabilities, variances, max_residuals, variances, outcomes)
         exposures, events = np.zeros_like(predicted), np.zeros_like(predicted)
         for row, (outcome, time) in enumerate(rows[:, -2:]):
             index, fraction, is_event = self.follow_up.locate_time(time, has_event=outcome == 1)
@@ -231,7 +235,9 @@ class Regression:
         hazards = np.exp(predicted.clip(_MIN_LOG_HAZARD, _MAX_LOG_HAZARD))
         event_residuals = hazards / np.expm1(hazards)
         residuals = events * event_residuals - (exposures - events) * hazards
-        return _Derivatives(residuals, exposures * hazards * event_residuals, hazards, hazards * event_residuals)
+        return _Derivatives(
+            residuals, exposures * hazards * event_residuals, hazards, hazards * event_residuals, events
+        )
 
     def _compute_weights(self, inputs: Vector, derivatives: _Derivatives) -> Vector:
         """Return the weights at which each record fits its norm, whatever its outcome is."""
@@ -266,6 +272,8 @@ class Regression:
         values = np.concatenate([[len(rows)], score, self.information_gain * np.concatenate(information)])
         if not self.max_records:
             values = np.concatenate([values, np.outer(score, score)[np.triu_indices(len(score))], [min(len(rows), 1)]])
+            moments = np.stack([inputs, inputs**2, abs(inputs)], axis=2).sum(axis=0)
+            values = np.concatenate([values, moments.ravel(), [derivatives.outcomes.sum()]])
         return scale_values(values, len(rows), self.max_records)
 
 

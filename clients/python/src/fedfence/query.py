@@ -256,7 +256,7 @@ def _build_query(kind: str, fields: dict[str, Any]) -> Query:
         if "evaluation" in fields:
             queries += [_parse_evaluation(fields.pop("evaluation"), 2)] * fields["by"].count_groups()
         return Subgroups(group_queries=queries, **fields)
-    if kind == "coefficients/1":
+    if kind == "coefficients/2":
         return Regression(predictors=[Term(**term) for term in fields.pop("predictors")], **fields)
     if kind == "survival/1":
         return Survival(**fields)
