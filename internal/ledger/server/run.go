@@ -169,7 +169,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	if s.archiver, err = s.openArchiver(draining); err != nil {
 		return nil, err
 	}
-	s.cosignatures = cosignatures.OpenCollector(filepath.Join(config.DataDirectory, cosignedFileName))
+	s.cosignatures = cosignatures.OpenCollector(filepath.Join(config.DataDirectory, cosignedFileName), config.Logger)
 	s.registerWitnessMetrics(config.Metrics)
 	s.createLimiters()
 	s.registerMetrics(config.Metrics, config.DataDirectory)

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -61,11 +62,13 @@ type replicaState struct {
 // Collector is safe for concurrent use.
 type Collector struct {
 	path        string
+	logger      *slog.Logger
 	saveTimeout time.Duration
 	saves       barrier.Bounded
-	// latest is the checkpoint for the next write of saves. saved belongs to the running write.
-	latest atomic.Pointer[Checkpoint]
-	saved  Checkpoint
+	// latest is the checkpoint for the next write of saves. saved and isSaveFailing belong to the running write.
+	latest        atomic.Pointer[Checkpoint]
+	saved         Checkpoint
+	isSaveFailing bool
 
 	// reportMutex serializes reports. No receipt waits for it.
 	reportMutex sync.Mutex
@@ -79,8 +82,8 @@ type Collector struct {
 }
 
 // OpenCollector keeps the last cosigned checkpoint at path, so that a restart during an outage of the witness withdraws no confirmation.
-func OpenCollector(path string) *Collector {
-	c := &Collector{path: path, saveTimeout: defaultSaveTimeout}
+func OpenCollector(path string, logger *slog.Logger) *Collector {
+	c := &Collector{path: path, logger: logger, saveTimeout: defaultSaveTimeout}
 	// The next reports replace a missing or torn file, and every reader of a receipt verifies the lines.
 	if data, err := os.ReadFile(path); err == nil && json.Unmarshal(data, &c.saved) == nil {
 		c.cosigned = c.saved
@@ -223,7 +226,14 @@ func (c *Collector) saveCheckpoint(cosigned Checkpoint) {
 	}
 	data, _ := json.Marshal(cosigned) // It has only numbers and strings.
 	durable.PrepareFile(c.path+".next", 0o600)
-	if os.WriteFile(c.path+".next", data, 0o600) == nil && os.Rename(c.path+".next", c.path) == nil {
-		c.saved = cosigned
+	err := os.WriteFile(c.path+".next", data, 0o600)
+	if err == nil {
+		err = os.Rename(c.path+".next", c.path)
 	}
+	if err == nil {
+		c.saved = cosigned
+	} else if !c.isSaveFailing {
+		c.logger.Warn("cannot save the cosigned checkpoint, so a restart withdraws later confirmations until the witness reports again", "saved_size", c.saved.Size, "error", err)
+	}
+	c.isSaveFailing = err != nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +37,7 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 		return list
 	}
 	path := filepath.Join(t.TempDir(), "file")
-	collector, list, branch := OpenCollector(path), signList(1, 0, 1, 2), byte(0)
+	collector, list, branch := OpenCollector(path, slog.Default()), signList(1, 0, 1, 2), byte(0)
 	collector.saveTimeout = time.Hour
 	tree := Tree{Origin: "ledger", Size: 100, GetTreeHash: func(size uint64) (tlog.Hash, error) { return tlog.Hash{byte(size)}, nil }}
 	sendReport := func(name string, seed byte, sizes ...uint64) (knownSize uint64) {
@@ -53,7 +54,7 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 		t.Helper()
 		cosigned := collector.GetCheckpoint()
 		require.Equal(t, expectedSize, cosigned.Size)
-		require.Equal(t, cosigned, OpenCollector(path).GetCheckpoint(), "a restart withdraws no confirmation")
+		require.Equal(t, cosigned, OpenCollector(path, slog.Default()).GetCheckpoint(), "a restart withdraws no confirmation")
 		require.ElementsMatch(t, expectedReplicas, witness.CheckCosignatures(cosigned.Text+"\n"+cosigned.Lines).Replicas)
 	}
 
@@ -107,6 +108,6 @@ func TestCollectorKeepsTheLargestCheckpointWithAMajorityOfCurrentKeys(t *testing
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		info, err := os.Stat(path)
-		return err == nil && info.Mode().IsRegular() && OpenCollector(path).GetCheckpoint().Size == 15
+		return err == nil && info.Mode().IsRegular() && OpenCollector(path, slog.Default()).GetCheckpoint().Size == 15
 	}, time.Minute, time.Millisecond, "the save needs no further report")
 }

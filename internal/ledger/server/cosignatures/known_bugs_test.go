@@ -1,8 +1,10 @@
 package cosignatures
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,12 +20,26 @@ func TestKnownBugPowerLossWithdrawsASavedConfirmation(t *testing.T) {
 	defer fifo.Close()
 	require.Error(t, fifo.Sync())
 
-	collector, checkpoint := OpenCollector(path), Checkpoint{Size: 10, Text: "text", Lines: "lines"}
+	collector, checkpoint := OpenCollector(path, slog.Default()), Checkpoint{Size: 10, Text: "text", Lines: "lines"}
 	collector.saveCheckpoint(checkpoint)
 	require.Equal(t, checkpoint, collector.saved, "if a save now needs an fsync, update restart-withdraws-confirmation.md")
 
 	// A power loss can keep the rename and lose the content.
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	require.Zero(t, OpenCollector(path).GetCheckpoint().Size)
+	require.Zero(t, OpenCollector(path, slog.Default()).GetCheckpoint().Size)
+}
+
+func TestKnownBugRestartAfterAFailedSaveWithdrawsAConfirmation(t *testing.T) {
+	path, log := filepath.Join(t.TempDir(), "file"), new(strings.Builder)
+	require.NoError(t, os.Mkdir(path+".next", 0o700))
+	collector, checkpoint := OpenCollector(path, slog.New(slog.NewTextHandler(log, nil))), Checkpoint{Size: 10}
+	collector.saveCheckpoint(checkpoint)
+	collector.saveCheckpoint(checkpoint)
+	require.Equal(t, 1, strings.Count(log.String(), "cannot save the cosigned checkpoint"))
+	require.Zero(t, OpenCollector(path, slog.Default()).GetCheckpoint().Size)
+
+	require.NoError(t, os.Remove(path+".next"))
+	collector.saveCheckpoint(checkpoint)
+	require.Equal(t, checkpoint, OpenCollector(path, slog.Default()).GetCheckpoint())
 }
