@@ -194,7 +194,7 @@ func (r *fhirReader) addPatient(id string, entry bundleEntry, fallbackName strin
 	var patient patientResource
 	if err := decodeResource(entry.Resource, &patient); err != nil {
 		return err
-	} else if err := r.subjects.checkSubject(patientType, append(listPatientNames(id, entry.FullURL, patient), fallbackName)...); err != nil {
+	} else if err := r.subjects.checkPatient(patient, append(listPatientNames(id, entry.FullURL, patient), fallbackName)...); err != nil {
 		return err
 	}
 	return r.addPerson(patient.BirthDate, patient.Gender, r.locateResource())
@@ -228,7 +228,7 @@ func (r *fhirReader) checkObservationSubject(o *observation, contained []json.Ra
 	if !r.needsObservation(o) && nonPersonPattern.MatchString(o.Subject.Reference) {
 		return nil
 	}
-	return r.subjects.checkSubject(observationType, getReferenceName(o.Subject.Reference), o.Subject.Identifier.Value)
+	return r.subjects.checkSubject(observationType, o.Subject.listNames()...)
 }
 
 func (r *fhirReader) addObservation(o *observation, contained []json.RawMessage) error {

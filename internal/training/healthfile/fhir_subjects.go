@@ -16,9 +16,25 @@ const appleClinicalDirectory = "clinical-records"
 
 type identifier struct{ System, Value string }
 
+// getName cannot equal an ID.
+func (i identifier) getName() string {
+	if i.Value == "" {
+		return ""
+	}
+	return "|" + i.Value
+}
+
 type subjectReference struct {
 	Reference  string
 	Identifier identifier
+}
+
+// listNames omits the identifier beside a relative reference, whose ID is of the Patient's own server.
+func (s subjectReference) listNames() []string {
+	if strings.HasPrefix(s.Reference, "Patient/") {
+		return []string{getReferenceName(s.Reference)}
+	}
+	return []string{getReferenceName(s.Reference), s.Identifier.getName()}
 }
 
 // getReferenceName returns the ID in a reference, or the identifier's value in a search. A reference to a contained resource has neither.
@@ -28,7 +44,7 @@ func getReferenceName(reference string) string {
 	} else if _, query, isSearch := strings.Cut(reference, "?"); isSearch {
 		values, _ := url.ParseQuery(query) // A malformed search names nobody that a Patient has.
 		value := cmp.Or(values.Get("identifier"), query)
-		return value[strings.LastIndex(value, "|")+1:]
+		return identifier{Value: value[strings.LastIndex(value, "|")+1:]}.getName()
 	}
 	reference, _, _ = strings.Cut(reference, "/_history/")
 	return reference[strings.LastIndexAny(reference, "/:")+1:]
@@ -49,12 +65,21 @@ type patientResource struct {
 // listNames returns the names that the Patient may share with a relative.
 func (p patientResource) listNames() (names []string) {
 	for _, id := range p.Identifiers {
-		names = append(names, id.Value)
+		names = append(names, id.getName())
 	}
 	if p.BirthDate != "" {
 		names = append(names, "born "+p.BirthDate)
 	}
 	return names
+}
+
+// contradicts reports whether the Patients have no common value in one identifier system. Linked records of one person do so too.
+func (p patientResource) contradicts(other patientResource) bool {
+	return len(p.Links)+len(other.Links) == 0 && slices.ContainsFunc(p.Identifiers, func(id identifier) bool {
+		hasSystem := func(otherID identifier) bool { return otherID.System == id.System }
+		isShared := func(otherID identifier) bool { return hasSystem(otherID) && slices.Contains(p.Identifiers, otherID) }
+		return id.System != "" && slices.ContainsFunc(other.Identifiers, hasSystem) && !slices.ContainsFunc(other.Identifiers, isShared)
+	})
 }
 
 // subjectChecker refuses the records of a second person, who signed nothing. A file has one patient. Several
@@ -64,6 +89,8 @@ type subjectChecker struct {
 	patients map[string][]string
 	// fileSubjects are the patients to whom all resources of the current file so far can belong.
 	fileSubjects []string
+	// filePatient is the latest Patient of the current file that has identifiers.
+	filePatient patientResource
 	// importSubject is the subject of all files if they have no Patient.
 	importSubject string
 	isAppleFile   bool
@@ -90,7 +117,17 @@ func (c *subjectChecker) addPatient(id, fullURL string, patient patientResource)
 }
 
 func (c *subjectChecker) beginFile(file inputFile) {
-	c.fileSubjects, c.isAppleFile = nil, path.Base(path.Dir(file.name)) == appleClinicalDirectory
+	c.fileSubjects, c.filePatient, c.isAppleFile = nil, patientResource{}, path.Base(path.Dir(file.name)) == appleClinicalDirectory
+}
+
+// checkPatient takes the names of patient.
+func (c *subjectChecker) checkPatient(patient patientResource, names ...string) error {
+	if patient.contradicts(c.filePatient) {
+		return errors.New("the Patient has the identifier of a second patient, expected the records of one")
+	} else if len(patient.Identifiers) > 0 {
+		c.filePatient = patient
+	}
+	return c.checkSubject(patientType, names...)
 }
 
 // checkSubject takes the names that one resource gives its subject. The first that a Patient has decides.

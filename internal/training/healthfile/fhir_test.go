@@ -85,15 +85,21 @@ func TestObservationsOfASecondPatientAreRefused(t *testing.T) {
 	const first, second = `"reference": "Patient/p1"`, `"reference": "Patient/p2"`
 	const patient = `{"resourceType": "Patient", "id": "p1", "identifier": [{"value": "n1"}]}`
 	formatReading := func(subject string) string { return formatObservation("glucose", 100, `"subject": {`+subject+`}`) }
+	formatTwin := func(number string) string {
+		return `{"resourceType": "Patient", "id": "twin", "birthDate": "2020-01-01", "identifier": [{"system": "urn:mrn", "value": "` + number + `"}]}`
+	}
 	for name, files := range map[string][]string{
-		"beside a Patient":    {patient + formatReading(second)},
-		"identifiers":         {formatReading(`"identifier": {"value": "n1"}`) + formatReading(`"identifier": {"value": "n2"}`)},
-		"files and a Patient": {formatReading(first), formatReading(second), patient},
-		"files":               {formatReading(first), formatReading(second)},
-		"shared identifier":   {patient + strings.Replace(patient, "p1", "p2", 1) + formatReading(second)},
-		"related person":      {`{"resourceType": "Patient", "id": "p1", "link": [{"type": "seealso", "other": {"reference": "RelatedPerson/p2"}}]}` + formatReading(second)},
-		"contained Patient":   {patient + formatObservation("glucose", 100, `"subject": {"reference": "#baby"}, "contained": [{"resourceType": "Patient", "id": "baby"}]`)},
-		"contained":           {patient + `{"resourceType": "DiagnosticReport", "subject": {` + second + `}, "contained": [` + formatObservation("glucose", 100) + `]}`},
+		"beside a Patient":              {patient + formatReading(second)},
+		"identifiers":                   {formatReading(`"identifier": {"value": "n1"}`) + formatReading(`"identifier": {"value": "n2"}`)},
+		"files and a Patient":           {formatReading(first), formatReading(second), patient},
+		"files":                         {formatReading(first), formatReading(second)},
+		"shared identifier":             {patient + strings.Replace(patient, "p1", "p2", 1) + formatReading(second)},
+		"ID beside a shared identifier": {patient + formatReading(second+`, "identifier": {"value": "n1"}`)},
+		"ID that equals an identifier":  {patient + formatReading(`"reference": "Patient/n1"`)},
+		"contained twin":                {formatTwin("1") + formatObservation("glucose", 100, `"subject": {"reference": "#twin"}, "contained": [`+formatTwin("2")+`]`)},
+		"related person":                {`{"resourceType": "Patient", "id": "p1", "link": [{"type": "seealso", "other": {"reference": "RelatedPerson/p2"}}]}` + formatReading(second)},
+		"contained Patient":             {patient + formatObservation("glucose", 100, `"subject": {"reference": "#baby"}, "contained": [{"resourceType": "Patient", "id": "baby"}]`)},
+		"contained":                     {patient + `{"resourceType": "DiagnosticReport", "subject": {` + second + `}, "contained": [` + formatObservation("glucose", 100) + `]}`},
 	} {
 		_, err := importRows(t, writeFiles(t, t.TempDir(), files...), 1, "glucose max")
 		require.ErrorContains(t, err, "second patient", name)
@@ -101,7 +107,7 @@ func TestObservationsOfASecondPatientAreRefused(t *testing.T) {
 	for name, directory := range map[string]string{
 		"names of one Patient": writeFiles(t, t.TempDir(), formatReading(first)+formatReading(`"reference": "urn:uuid:u"`)+formatReading(`"identifier": {"value": "n1"}`)+
 			formatReading(`"reference": "Patient?identifier=https://a.example/mrn%7Cn1"`), formatBundle("urn:uuid:u", patient)),
-		"reference of a laboratory": writeFiles(t, t.TempDir(), patient+formatReading(second+`, "identifier": {"value": "n1"}`)),
+		"reference of a laboratory": writeFiles(t, t.TempDir(), patient+formatReading(`"reference": "https://lab.example/Patient/p2", "identifier": {"value": "n1"}`)),
 		"merged record":             writeFiles(t, t.TempDir(), `{"resourceType": "Patient", "id": "p1", "link": [{"other": {`+second+`}}]}`+formatReading(second)),
 		"shared identifier":         writeFiles(t, t.TempDir(), patient, strings.Replace(patient, "p1", "p2", 1)+formatReading(`"identifier": {"value": "n1"}`)),
 		"subject that is a device":  writeFiles(t, t.TempDir(), patient+formatReading(first), formatObservation("weight", 1, `"subject": {"reference": "Device/meter"}`)),
@@ -171,4 +177,12 @@ func TestTotalEndsWithItsOwnFileAtItsOwnOffset(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, [][]string{{expected}}, table.Rows)
 	}
+}
+
+func TestKnownBugRecordThatWasMergedTwiceIsRefused(t *testing.T) {
+	const content = `{"resourceType": "Patient", "id": "p1", "link": [{"type": "replaced-by", "other": {"reference": "Patient/p2"}}]}
+{"resourceType": "Patient", "id": "p2", "link": [{"type": "replaced-by", "other": {"reference": "Patient/p3"}}]}
+{"resourceType": "Patient", "id": "p3"}`
+	_, err := importRows(t, writeContent(t, content+formatObservation("glucose", 100)), 1, "glucose max")
+	require.ErrorContains(t, err, "second patient", "if this file is now read, update fhir-second-patient-undetected.md")
 }
