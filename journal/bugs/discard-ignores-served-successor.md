@@ -7,5 +7,6 @@
 - **Fix:** It opens the archive before the verdict, and again before the fence. Any log object there counts as evidence that the successor served, and the refusal then no longer suggests `--discard`.
 - **Test:** `TestSecondRestoreOfALogReadsButDoesNotNeedTheArchiveOfAServedSuccessor`.
 - **Cost:** A rehearsal also reads that archive.
-- **Remains:** If the archive is unreachable, the command warns and believes `--discard`. A successor may be discarded just because its bucket never worked.
-- **Expected failure:** `TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsUnreachable`, on real processes.
+- **Later:** With an unreachable archive, the command warned and believed `--discard`. That now keeps the log complete only if the cluster's archive is reachable and has no log. `TestDiscardNeedsTheArchiveOfTheSuccessorAndFencesIt` shows it. So the discard of a cluster without a working archive suspends every mandate.
+- **Remains:** A mistaken `--discard` is believed if the recorded location is reachable and empty: an empty mount point, or a cluster that served without ever writing there. A marker that the first restore writes would reveal the mount point, but its directory would belong to the operator, and could lock the ledgers' user out.
+- **Expected failure:** `TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsAnEmptyMountPoint`, on real processes.

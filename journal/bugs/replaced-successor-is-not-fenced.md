@@ -8,5 +8,5 @@
 - **Test:** `TestSecondRestoreOfALogFencesTheFirstSuccessor`.
 - **Cost:** Up to 10 s for each earlier successor whose addresses drop packets.
 - **Later:** A successor whose archive was at no source's location was not fenced. Its object in `successors/` now holds that location, with a bucket's keys, encrypted to the root. `TestSecondRestoreOfALogFencesASuccessorWithAnotherArchive` shows it.
-- **Remains:** A stopped successor learns of its end only from a node that has the statement if it was restored without an archive among the sources, has changed its archive, or has never written to it.
+- **Remains:** A stopped successor learns of its end only from a node that has the statement if its restore reached no archive, or if it has no archive, an unreachable one, or has changed it.
 - **Expected failure:** `TestKnownBugSecondRestoreDoesNotFenceASuccessorThatChangedItsArchive`, on real processes. That successor starts again, and acknowledges a write.

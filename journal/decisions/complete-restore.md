@@ -26,6 +26,19 @@ The archive's fence is a separate signature that names no successor. It precedes
 
 A plain `restore BACKUP` used to contact no server, and people rehearsed with it. Without a confirmation it therefore still only rehearses.
 
+## Other restores of the same history
+
+A record only in the restored cluster's archive missed [a replaced successor's log](../bugs/replaced-successor-restores-as-complete.md), [a successor's successor](../bugs/restore-ignores-successor-of-successor.md),
+and [a discarded cluster's fence](../bugs/discarded-successor-is-not-fenced.md). One rule replaced those cases: a log is complete only if no cluster outside its lineage can have served after it.
+
+Archives form a graph. `successors/` links forward, and `predecessor-archives.json` in a restored cluster's directory links back. A restore follows all links, and counts every cluster outside the lineage against completeness,
+unless that is discarded and its archive is reachable and empty. It fences those clusters, and records its result in every archive that it reached.
+
+| Option | Why not |
+| --- | --- |
+| The links back in the new cluster's archive | That may be mounted only on the ledgers' machines, and belong to their user. |
+| An unreachable predecessor's archive makes the log incomplete | Deleting a bucket of years ago would suspend every mandate at the next restore. It is a printed assumption instead. |
+
 ## Failing safe
 
 **Version numbers.** The audit index, segments, model store, dashboard and `verify` all assume dense numbers.

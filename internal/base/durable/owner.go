@@ -51,6 +51,21 @@ func CheckOutputOwner(file *os.File) error {
 	return nil
 }
 
+// CheckOwnerInheritance fails if this process is root, and one of directories belongs to a user who may have planted it.
+// The files in it would stay root's, and lock that user out. It ignores an absent directory.
+func CheckOwnerInheritance(directories ...string) error {
+	for _, directory := range directories {
+		info, err := os.Stat(directory)
+		if err != nil || os.Geteuid() != 0 {
+			continue
+		}
+		if userID, _ := getOwner(info); userID != 0 && statUnplantedPath(getAbsolutePath(directory), maxLinkDepth) == nil {
+			return fmt.Errorf("%s belongs to user %d and is below a group- or world-writable directory, so root's files in it would lock that user out: run this as user %[2]d, or change the owner to root", directory, userID)
+		}
+	}
+	return nil
+}
+
 // getAbsolutePath returns "" if the working directory is unknown.
 func getAbsolutePath(path string) string {
 	if filepath.IsAbs(path) {

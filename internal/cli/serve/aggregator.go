@@ -34,7 +34,7 @@ ended. A second signal stops it at once.`,
 	hasPSKResumption := cmd.Flags().Bool("psk-resumption", deviceapi.IsPSKResumptionDefault,
 		"resume devices' connections with TLS 1.3 psk_ke and early data; with false, every connection uses Go's crypto/tls")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := flags.LoadConfig()
+		config, err := loadNodeConfig(cmd, flags)
 		if err != nil {
 			return err
 		}

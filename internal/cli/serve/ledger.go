@@ -32,7 +32,7 @@ finishes those in progress, and exits.`,
 	// Turn it on where replicas are mostly idle, and CPU time matters more than the tail. See journal/decisions/replica-loop.md.
 	adjustsCores := cmd.Flags().Bool("adjust-cores", false, "use fewer cores while the load is light, which saves CPU time and lengthens the slowest calls")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := flags.LoadConfig()
+		config, err := loadNodeConfig(cmd, flags)
 		if err != nil {
 			return err
 		}

@@ -93,7 +93,9 @@ func (s *Sources) selectCluster(directories []clusterDirectory) error {
 		}
 	}
 	s.selectDirectory(directories)
-	s.successorArchives = slices.DeleteFunc(s.listArchives(), func(log *storedLog) bool { return !slices.Contains(s.servedSuccessors, log.clusterID) })
+	if err := s.linkSourceArchives(); err != nil {
+		return err
+	}
 	s.logs.logs = slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.clusterID != s.ClusterID })
 	// A backup is not authenticated, so it only supplies what the archives lack.
 	s.logs.logs = append(s.listArchives(), slices.DeleteFunc(s.logs.logs, func(log *storedLog) bool { return log.archive != nil })...)

@@ -30,6 +30,10 @@ type evidence struct {
 	successors []protocol.ClusterID
 	// servedSuccessors are the successors whose data shows that they have served.
 	servedSuccessors []protocol.ClusterID
+	// unverifiedSuccessors are discarded, but have no readable archive that confirms that they never served.
+	unverifiedSuccessors []protocol.ClusterID
+	// unreadPredecessors are earlier clusters whose linked archives are unreadable.
+	unreadPredecessors []protocol.ClusterID
 }
 
 type namedContact struct {
@@ -62,6 +66,11 @@ func (e *evidence) addServedSuccessors(clusters ...protocol.ClusterID) {
 	e.servedSuccessors = append(e.servedSuccessors, clusters...)
 }
 
+func (e *evidence) addUnverifiedSuccessor(cluster protocol.ClusterID) {
+	e.addSuccessors([]protocol.ClusterID{cluster}, nil)
+	e.unverifiedSuccessors = append(e.unverifiedSuccessors, cluster)
+}
+
 // listReplacedClusters returns the successors and discarded, without duplicates.
 func (e evidence) listReplacedClusters(discarded []protocol.ClusterID) []protocol.ClusterID {
 	e.successors = slices.Clone(e.successors)
@@ -86,9 +95,12 @@ func (e evidence) judgeCompleteness() (verdict Verdict) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf(format, arguments...))
 	}
 	for _, successor := range e.successors {
-		if slices.Contains(e.servedSuccessors, successor) {
+		switch {
+		case slices.Contains(e.servedSuccessors, successor):
 			addFailure("Cluster %v has already replaced this one, and its data shows that it has served. Restore its log, which may have revocations.", successor)
-		} else {
+		case slices.Contains(e.unverifiedSuccessors, successor):
+			addFailure("Cluster %v has already replaced this one, and no readable log archive confirms that it never served. Make its archive reachable, if it has one.", successor)
+		default:
 			addFailure("Cluster %v has already replaced this one, and may have acknowledged revocations. Restore its log, or pass --discard %[1]v if it never served.", successor)
 		}
 	}
@@ -130,7 +142,7 @@ func (e evidence) judgeCompleteness() (verdict Verdict) {
 		return verdict
 	}
 	witnesses = slices.Compact(slices.Sorted(slices.Values(witnesses)))
-	return Verdict{IsComplete: true, Witnesses: witnesses, Reasons: []string{
+	verdict = Verdict{IsComplete: true, Witnesses: witnesses, Reasons: []string{
 		fmt.Sprintf("The archive was attached at its end: position %d, at %s.", end.Position, formatTime(end.TimeMs)),
 		fmt.Sprintf("The ledger stopped answering then, according to %s.", strings.Join(witnesses, ", ")),
 		"No surviving node and no other source saw it continue.",
@@ -139,4 +151,8 @@ func (e evidence) judgeCompleteness() (verdict Verdict) {
 		fmt.Sprintf("The archive has lost nothing that it stored after %s, as by a rollback, a failover of the store or a deletion. No survivor need have seen the last writes.", formatTime(end.TimeMs)),
 		"Nobody has written to the archive with a stolen directory of a ledger or gateway, revoked or not.",
 	}}
+	for _, cluster := range e.unreadPredecessors {
+		verdict.Assumptions = append(verdict.Assumptions, fmt.Sprintf("The earlier cluster %v, whose archive is unreadable, was not restored again while this one's archive was unreachable.", cluster))
+	}
+	return verdict
 }

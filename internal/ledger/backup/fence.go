@@ -16,7 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// successorDirectory has one object for each cluster that was restored from an archive. Without it,
+// successorDirectory has one object for each cluster that descends from or replaces that of the archive. Without it,
 // a second restore would find the log complete again, and revive the mandates that were revoked in the first successor.
 const successorDirectory = "successors"
 
@@ -42,7 +42,15 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 		return err
 	}
 	// The findings may be old, and no node may have been reachable. A fence cannot be undone.
-	s.openSuccessorArchives(ctx, &findings.evidence, options.DiscardedIDs)
+	knownIDs := findings.evidence.listReplacedClusters(options.DiscardedIDs)
+	if err := s.followLinks(ctx, &findings.evidence, options.DiscardedIDs); err != nil {
+		return err
+	}
+	for _, cluster := range findings.evidence.successors {
+		if !slices.Contains(knownIDs, cluster) {
+			return fmt.Errorf("%w as cluster %v", errRestoredMeanwhile, cluster)
+		}
+	}
 	findings.Verdict = findings.evidence.judgeCompleteness()
 	changedLocation, err := s.findChangedArchive(ctx, s.openTime)
 	if err != nil {
@@ -66,12 +74,11 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	if err == nil {
 		err = root.CheckCluster(s.Cluster)
 	}
-	if err != nil || len(s.listArchives())+len(s.successorArchives) == 0 {
+	if err != nil || len(s.listReachableArchives()) == 0 {
 		return err
 	}
-	replaced := slices.Concat([]protocol.ClusterID{s.ClusterID}, findings.evidence.listReplacedClusters(options.DiscardedIDs))
-	for _, log := range slices.Concat(s.listArchives(), s.successorArchives) {
-		if err := log.tolerateFailure(ctx, s.writeFences(ctx, log, replaced, root.SignMessage)); err != nil {
+	for _, archive := range s.listReachableArchives() {
+		if err := archive.tolerateFailure(ctx, s.writeFences(ctx, archive, knownIDs, root.SignMessage)); err != nil {
 			return err
 		}
 	}
@@ -80,24 +87,25 @@ func (s *Sources) fenceCluster(ctx context.Context, findings *Findings, decision
 	} else if changedLocation != "" {
 		return fmt.Errorf("a replica wrote to %s during the restore, and is fenced now: repeat the command", changedLocation)
 	}
+	// A discarded cluster may have started before its fence.
+	if err := s.followLinks(ctx, &findings.evidence, options.DiscardedIDs); err != nil {
+		return err
+	}
 	s.pollSurvivors(ctx, findings, options)
 	return findings.checkDecision(decision)
 }
 
-// writeFences writes the fence of each of clusters to the location of log.
-func (s *Sources) writeFences(ctx context.Context, log *storedLog, clusters []protocol.ClusterID, signMessage func([]byte) []byte) error {
-	for _, cluster := range clusters {
-		write := func(ctx context.Context) error {
-			return s.writeFence(ctx, log.archive.GetSibling(cluster), signMessage(node.GetFenceMessage(cluster)))
-		}
-		var err error
-		if !log.isOptional {
-			err = write(ctx)
-		} else if cluster != s.ClusterID {
-			err = runSuccessorRequest(ctx, write)
-		}
-		if err != nil {
-			return fmt.Errorf("write the fence of cluster %v to %s: %w", cluster, log.location, err)
+// writeFences writes the fence of the archive's cluster to its location, and that of each of successors, which may share it.
+func (s *Sources) writeFences(ctx context.Context, archive *linkedArchive, successors []protocol.ClusterID, signMessage func([]byte) []byte) error {
+	if s.isPredecessor(archive.ClusterID) {
+		return nil // The restore that replaced it has fenced it.
+	}
+	otherIDs := slices.DeleteFunc(slices.Clone(successors), func(cluster protocol.ClusterID) bool { return cluster == archive.ClusterID })
+	for _, cluster := range slices.Concat([]protocol.ClusterID{archive.ClusterID}, otherIDs) {
+		if err := archive.runRequest(ctx, func(ctx context.Context) error {
+			return s.writeFence(ctx, logarchive.New(archive.backend, cluster), signMessage(node.GetFenceMessage(cluster)))
+		}); err != nil {
+			return fmt.Errorf("write the fence of cluster %v: %w", cluster, err)
 		}
 	}
 	return nil
@@ -124,22 +132,31 @@ func (s *Sources) listSuccessorClusters() (clusters []*protocol.Cluster) {
 // findChangedArchive returns the location of an archive whose end has changed since OpenSources, or "".
 // It reads them logarchive.FenceDelay after startTime, which is also time for several heartbeats.
 func (s *Sources) findChangedArchive(ctx context.Context, startTime time.Time) (location string, _ error) {
-	for _, log := range slices.Concat(s.listArchives(), s.successorArchives) {
+	for _, archive := range s.listReachableArchives() {
+		log := archive.log
+		if log == nil || log.archive == nil || s.isPredecessor(archive.ClusterID) {
+			continue
+		}
 		if err := timeutil.Sleep(ctx, logarchive.FenceDelay-time.Since(startTime)); err != nil {
 			return "", err
 		}
-		end, err := readEnd(ctx, log.archive)
+		var end logarchive.End
+		err := archive.runRequest(ctx, func(ctx context.Context) (err error) {
+			end, err = readEnd(ctx, log.archive)
+			return err
+		})
 		if err == nil && end != log.end {
 			return log.location, nil
 		}
-		if err := log.tolerateFailure(ctx, err); err != nil {
+		if err := archive.tolerateFailure(ctx, err); err != nil {
 			return "", err
 		}
 	}
 	return "", nil
 }
 
-// recordSuccessor fails if another restore has recorded one since the findings. Of simultaneous restores, at most one passes the second check.
+// recordSuccessor writes to every reachable archive of a cluster that the result replaces.
+// It fails if another restore has recorded one since the findings. Of simultaneous restores, at most one passes the second check.
 func (s *Sources) recordSuccessor(ctx context.Context, workDirectory string, result *RestoreResult) error {
 	if err := s.checkSuccessors(ctx, result.Cluster); err != nil {
 		return err
@@ -148,40 +165,34 @@ func (s *Sources) recordSuccessor(ctx context.Context, workDirectory string, res
 	if err != nil {
 		return err
 	}
-	for _, log := range s.listArchives() {
-		writer, err := log.archive.OpenWriter(ctx, s.key.DeriveWriterKey(s.ClusterID))
-		if err == nil {
-			err = writer.WriteObject(ctx, successorDirectory+"/"+result.Cluster.ID.String(), location)
+	for _, archive := range s.listReachableArchives() {
+		if archive.ClusterID == s.builtID { // The sources of a repeated restore may have its archive.
+			continue
 		}
-		if err != nil {
+		if err := archive.tolerateFailure(ctx, archive.runRequest(ctx, func(ctx context.Context) error {
+			writer, err := logarchive.New(archive.backend, archive.ClusterID).OpenWriter(ctx, s.key.DeriveWriterKey(archive.ClusterID))
+			if err != nil {
+				return err
+			}
+			return writer.WriteObject(ctx, successorDirectory+"/"+result.Cluster.ID.String(), location)
+		})); err != nil {
 			return err
 		}
 	}
 	return s.checkSuccessors(ctx, result.Cluster)
 }
 
+// checkSuccessors follows the links itself, because a repeated restore has collected no findings.
 func (s *Sources) checkSuccessors(ctx context.Context, built *protocol.Cluster) error {
-	for _, log := range s.listArchives() {
-		recorded, err := listSuccessors(ctx, log.archive)
-		if err != nil {
-			return err
-		}
-		for _, cluster := range recorded {
-			if cluster != built.ID && !slices.Contains(built.PreviousIDs, cluster) {
-				return fmt.Errorf("%w as cluster %v, so cluster %v must never start: delete its directory", errRestoredMeanwhile, cluster, built.ID)
-			}
+	s.builtID = built.ID
+	var found evidence
+	if err := s.followLinks(ctx, &found, nil); err != nil {
+		return err
+	}
+	for _, cluster := range found.successors {
+		if !slices.Contains(built.PreviousIDs, cluster) {
+			return fmt.Errorf("%w as cluster %v, so cluster %v must never start: delete its directory", errRestoredMeanwhile, cluster, built.ID)
 		}
 	}
 	return nil
-}
-
-func listSuccessors(ctx context.Context, archive *logarchive.Reader) (clusters []protocol.ClusterID, _ error) {
-	names, err := archive.ListNames(ctx, successorDirectory)
-	for _, name := range names {
-		var cluster protocol.ClusterID
-		if cluster.UnmarshalText([]byte(name)) == nil {
-			clusters = append(clusters, cluster)
-		}
-	}
-	return clusters, err
 }

@@ -52,11 +52,6 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 		if latest := f.evidence.archiveEnd; latest == nil || cmp.Or(cmp.Compare(log.end.Position, latest.Position), cmp.Compare(log.end.TimeMs, latest.TimeMs)) > 0 {
 			f.evidence.archiveEnd = &log.end
 		}
-		recorded, err := listSuccessors(ctx, log.archive)
-		if err != nil {
-			return f, err
-		}
-		f.evidence.addSuccessors(recorded, options.DiscardedIDs)
 	}
 	for _, config := range s.nodes {
 		contact, err := config.LoadLedgerContact()
@@ -65,7 +60,9 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 		}
 		f.evidence.addContact(config.Name, contact, options.DiscardedIDs)
 	}
-	s.openSuccessorArchives(ctx, &f.evidence, options.DiscardedIDs)
+	if err := s.followLinks(ctx, &f.evidence, options.DiscardedIDs); err != nil {
+		return f, err
+	}
 	for s.pollSurvivors(ctx, &f, options) {
 		if err := timeutil.Sleep(ctx, survivorPollInterval); err != nil {
 			return f, err

@@ -48,7 +48,7 @@ type RestoreOptions struct {
 	Nodes           []provision.Node
 	// CredentialPath is that of an operator of the previous cluster. It defaults to the one in its cluster directory.
 	CredentialPath string
-	// ReplacedIDs are clusters from earlier restores of the same log. Those in DiscardedIDs never served.
+	// ReplacedIDs are clusters from earlier restores of the same log. Those in DiscardedIDs never served, which their archives must confirm.
 	ReplacedIDs, DiscardedIDs []protocol.ClusterID
 	// Registrars must reconcile after an incomplete log, in addition to those that it knows.
 	Registrars []string
@@ -99,6 +99,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*RestoreResult
 	if err != nil {
 		return nil, err
 	}
+	sources.addDirectoryLinks()
 	lock, err := lockDirectory(workDirectory)
 	if err != nil {
 		return nil, err
@@ -165,6 +166,11 @@ func (s *Sources) buildSuccessor(ctx context.Context, workDirectory string, opti
 		func(config *node.Config) error { return builder.restoreReplica(ctx, config) }, predecessor)
 	if err != nil {
 		return nil, err
+	}
+	if result.Decision != Rehearse {
+		if err := s.savePredecessorArchives(builtDirectory); err != nil {
+			return nil, err
+		}
 	}
 	result.Registrars = builder.registrars
 	if result.PreferredLeaders, err = s.findPreferredLeaders(ctx, result.Cluster); err != nil {

@@ -48,9 +48,11 @@ type Sources struct {
 	earlierExports []earlierExport
 	// servedSuccessors are later clusters of which the sources have data.
 	servedSuccessors []protocol.ClusterID
-	// successorClusters and successorArchives are the descriptions and archives of those that the sources have.
+	// successorClusters are the known descriptions of later clusters.
 	successorClusters []*protocol.Cluster
-	successorArchives []*storedLog
+	linkedArchives    []*linkedArchive
+	// builtID is that of the restore's result, once that is being published.
+	builtID protocol.ClusterID
 	// hasForeignDirectory is set if ClusterDirectory is not that of Cluster.
 	hasForeignDirectory bool
 	key                 *archivekey.PrivateKey

@@ -43,8 +43,6 @@ type storedLog struct {
 	// isMerged is set once the log has no further record to add. Until then, recordDamage is the reason.
 	isMerged     bool
 	recordDamage error
-	// isOptional marks a successor's archive that is no source. Its failure may be the reason for the restore, so it must not block that.
-	isOptional bool
 }
 
 // logReader reads one format. An error that satisfies isDamage proves that the log lacks an intact copy. Any other proves nothing.

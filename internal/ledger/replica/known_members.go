@@ -32,6 +32,9 @@ func loadKnownMembers(config Config) (known node.KnownMembers, isDamaged bool, e
 	known = node.KnownMembers{}
 	_, isReadError := errors.AsType[*fs.PathError](err)
 	if isReadError && (config.DetectOtherMajority == nil || !config.DetectOtherMajority(listPeerAddresses(config, known))) {
+		if errors.Is(err, fs.ErrPermission) {
+			return known, false, fmt.Errorf("%w; give the node directory and all its files to the user of this process", err)
+		}
 		return known, false, fmt.Errorf("%w; if the error persists and the data directory is not an older copy, delete that file", err)
 	}
 	config.Logger.Error("ignoring the damaged names of the voters", "error", err)

@@ -37,3 +37,20 @@ func TestCommandsAndServersOfRootLeaveAServiceUserItsFiles(t *testing.T) {
 		return err
 	}))
 }
+
+func TestServersOfRootRefuseAServiceUsersDirectoryInAGroupWritableVolume(t *testing.T) {
+	const serviceUserID = 65534
+	testprogram.RunInParallel(t)
+	directory := t.TempDir()
+	clustertest.RequireOutput(t, directory, append([]string{"init"}, planAddressFlags(t, 1, 1)...)...)
+	require.NoError(t, os.Chmod(filepath.Join(directory, "nodes"), 0o775))
+	for _, role := range []string{"ledger", "aggregator"} {
+		nodeDirectory := filepath.Join(directory, "nodes", role+"-0")
+		if os.Geteuid() != 0 || os.Chown(nodeDirectory, serviceUserID, serviceUserID) != nil {
+			t.Skip("the test needs root with the permission to change a file's owner")
+		}
+		earlierHashes := hashFiles(t, nodeDirectory)
+		clustertest.RequireFailure(t, "run this as user 65534", directory, role, "--node", nodeDirectory)
+		require.Equal(t, earlierHashes, hashFiles(t, nodeDirectory))
+	}
+}

@@ -21,7 +21,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-func TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsUnreachable(t *testing.T) {
+func TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsAnEmptyMountPoint(t *testing.T) {
 	lost, directory, successorArchive := startArchivedExchange(t, 1), t.TempDir(), t.TempDir()
 	lost.destroyLedgers()
 	clustertest.RequireOutput(t, directory, lost.listRestoreArguments(append(planAddressFlags(t, 1, 1), "--archive", successorArchive, "--confirm-incomplete")...)...)
@@ -30,6 +30,7 @@ func TestKnownBugRestoreDiscardsAServedSuccessorWhoseArchiveIsUnreachable(t *tes
 	first.enrollPatients(1)
 	require.NoError(t, first.StopNodes())
 	require.NoError(t, os.Rename(successorArchive, filepath.Join(t.TempDir(), "unmounted")))
+	require.NoError(t, os.Mkdir(successorArchive, 0o700))
 
 	arguments := lost.listRestoreArguments(append(planAddressFlags(t, 1, 1),
 		"--cluster-id", lost.Description.ID.String(), "--discard", first.Description.ID.String(), "--confirm-complete")...)
