@@ -10,14 +10,17 @@ import (
 type Matcher struct {
 	Criteria []Criterion
 	// Readers has one element for each of Criteria.
-	Readers []*cells.Reader
+	Readers        []*cells.Reader
+	spellingChecks []cells.SpellingCheck
 }
 
 // NewMatcher takes the decimalSeparator of cells.Column.NewReader.
 func NewMatcher(criteria []Criterion, decimalSeparator string) Matcher {
 	matcher := Matcher{Criteria: criteria}
 	for _, criterion := range criteria {
-		matcher.Readers = append(matcher.Readers, criterion.GetDeclaration().NewReader(decimalSeparator))
+		reader := criterion.GetDeclaration().NewReader(decimalSeparator)
+		matcher.Readers = append(matcher.Readers, reader)
+		matcher.spellingChecks = append(matcher.spellingChecks, reader.NewSpellingCheck(criterion.Operator, criterion.GetComparedValue()))
 	}
 	return matcher
 }
@@ -29,6 +32,9 @@ func (m Matcher) MatchesRecord(readCell func(criterionIndex int) (string, error)
 		cell, err := readCell(i)
 		if err == nil {
 			result, err = m.Readers[i].CompareCell(cell, criterion.Operator, criterion.GetComparedValue())
+		}
+		if err == nil && result == cells.Unknown {
+			err = m.spellingChecks[i].CheckCell(cell)
 		}
 		if err != nil {
 			recordErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)

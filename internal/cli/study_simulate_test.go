@@ -132,7 +132,7 @@ schedule: {round_duration: 5s, version_limit: 1}
 cohort_size: 100
 model: {architecture: logistic, label: ill > 0, ranges: {age: [20, 90]}}
 `), 0o600))
-	rows := strings.Repeat("50,never,1\n40,never,0\n", 50) + strings.Repeat("60,current,1\n", 5) + "45,Never,0\n55,,1\n"
+	rows := strings.Repeat("50,never,1\n40,never,0\n", 50) + strings.Repeat("60,current,1\n", 5) + "45,former,0\n55,,1\n"
 	require.NoError(t, os.WriteFile(dataPath, []byte("age,smoker,ill\n"+rows), 0o600))
 	output, err := executeRootCommand(t, "study", "simulate", studyPath, "--data", dataPath)
 	require.NoError(t, err)

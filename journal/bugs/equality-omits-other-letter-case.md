@@ -1,9 +1,12 @@
 # `= yes` omits a row with `Yes`, without an error
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a reviewer of the [admitted remainders](../measurements/admitted-remainders.md), a model, on real processes.
 - **Symptom:** Without a sample, `diabetic = yes` selected one of the rows `yes` and `Yes`. A device with only `Yes` reported no eligible records. The researcher's result shows neither.
-- **Cause:** Categories are compared exactly, and an undeclared one excludes its row.
-- **Fix:** None was tried. Selecting the row would widen signed terms, so new terms need a declaration of equal spellings, in both libraries and the portal.
-  Refusing the file would lose its other rows too, and a device's error does not reach the researcher either.
-- **Test:** `TestKnownBugEqualityOmitsARowInAnotherLetterCaseWithoutAnError`.
+- **Cause:** Categories are compared exactly, and an undeclared one excluded its row. So did text that may be another spelling. `!= yes` omitted `0` likewise.
+- **Fix:** In Go and Python, a cell that may spell a value that meets the criterion is an error, unless another criterion excludes its row. Go names the line and both spellings. Python names the signed one, because its errors hold no cell.
+  No row becomes eligible, so signed terms keep their meaning.
+- **Rejected:** Selecting the row. That widens signed terms, and `genotype = AA` would select `Aa`.
+- **Test:** `TestSpellingVectors`, `test_other_spelling_of_a_matching_value_is_refused_as_in_go` and `TestOtherSpellingOfAComparedValueIsRefusedUnlessAnotherCriterionExcludesItsRow`.
+- **Cost:** The device contributes none of its rows until the cell is corrected. Terms with `genotype = AA` need `values` that list `Aa`, and so new signatures.
+- **Remains:** A synonym, a typing error or another number is still another value. In a column of text, `hour = 6` with `06` and `dx = 1882` with the distinct code `01882` are the same input to any rule: only `type: number` tells them apart.

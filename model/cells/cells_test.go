@@ -66,3 +66,17 @@ func TestComparisonVectors(t *testing.T) {
 		}
 	}
 }
+
+func TestSpellingVectors(t *testing.T) {
+	for _, vector := range readVectors[[]struct {
+		Operator, Value   string
+		Refused, Excluded []string
+	}](t, "spellings") {
+		matcher := protocol.NewMatcher([]protocol.Criterion{{Operator: vector.Operator, Value: vector.Value}}, cells.DecimalPoint)
+		for index, cell := range append(vector.Refused, vector.Excluded...) {
+			isMatch, err := matcher.MatchesRecord(func(int) (string, error) { return cell, nil })
+			require.False(t, isMatch, cell)
+			require.Equal(t, index < len(vector.Refused), err != nil, "%q %s %s: %v", cell, vector.Operator, vector.Value, err)
+		}
+	}
+}

@@ -41,6 +41,14 @@ def test_cells_are_read_as_in_go():
         assert [cell for cell in cells if terms.meets_criteria({"x": cell}, vector["separator"])] == vector["matching"]
 
 
+@pytest.mark.parametrize("vector", VECTORS["spellings"])
+def test_other_spelling_of_a_matching_value_is_refused_as_in_go(vector):
+    for cell in vector["refused"]:
+        with pytest.raises(InvalidDataError, match="another spelling"):
+            meets_criterion(cell, vector["operator"], vector["value"])
+    assert not any(meets_criterion(cell, vector["operator"], vector["value"]) for cell in vector["excluded"])
+
+
 def test_statistics_count_codes_exactly():
     column = Column("dx", categories=["01882", "1882", "345.1", "345.10"])
     cells = ["01882"] * 2 + ["1882"] * 6 + ["345.1"] + ["345.10"] * 3 + ["NA", None, "V10"]

@@ -69,7 +69,7 @@ func TestEligibilityAndRoundsSelectOnlyValidCells(t *testing.T) {
 		{"eligibility: [c != yes]", "no|No", "yes|Y|Yes|true|1|maybe"},
 		{"eligibility: [c != current]", "never", "current|Current|'current'|cur\u200brent|-"},
 		{"eligibility: [c != current]\ncolumns: {c: {values: [never, current]}}", "never", "current|Current|currnet|daily"},
-		{"eligibility: [c != AA]\ncolumns: {c: {values: [AA, Aa, aa]}}", "Aa|aa", "AA|aA"},
+		{"eligibility: [c != AA]\ncolumns: {c: {values: [AA, Aa, aa]}}", "Aa|aa", "AA|AG"},
 		{"eligibility: [c = 6]\ncolumns: {c: {type: number}}", "6|06|6.0", "60"},
 		{"eligibility: [c = 1882]", "1882", "01882"},
 		{"eligibility: [c = 345.10, c != ∅]", "345.10", "345.1"},

@@ -126,6 +126,18 @@ class Declaration:
             return comparison == "="
         return None if _may_be_same_value(value, constant, decimal_separator) else comparison == "!="
 
+    def check_spelling(self, cell: Any, comparison: str, constant: str, decimal_separator: str = ".") -> None:
+        """Refuse a `cell` for which `compare_cell` is None, if it may spell a value that meets the comparison."""
+        matching = _list_matching_spellings(self, comparison, constant)
+        if not matching or self.read_cell(cell, decimal_separator)[0] == "missing":
+            return
+        spelling = _Spelling.parse_text(str(convert_cell(cell)))
+        if value := next((value for value in matching if spelling.may_equal(value)), None):
+            raise InvalidDataError(
+                f"a cell may be another spelling of {value.text!r}: write it that way, "
+                "or if they differ, list both as the column's values under terms.columns"
+            )
+
     def clear_missing_cell(self, cell: Cell) -> Cell:
         """Return None for a missing or implausible cell. In text, a word such as UNK may be a statistic's category."""
         state = self.read_cell(cell)[0]
@@ -199,8 +211,45 @@ def _may_be_same_value(text: str, constant: str, decimal_separator: str) -> bool
         return not has_digit(constant) or parse_number(constant) == number
     if has_digit(text) or has_digit(constant):
         return not has_digit(text) and _parse_either_number(constant, ".") is not None
-    letter, word = sorted((folded, folded_constant), key=len)
+    return _is_initial(folded, folded_constant)
+
+
+def _is_initial(first: str, second: str) -> bool:
+    """Return whether one of two folded values is a letter that abbreviates the other."""
+    letter, word = sorted((first, second), key=len)
     return len(letter) == 1 and word.startswith(letter) and not _LETTER_CODE_PATTERN.fullmatch(word)
+
+
+@dataclass(frozen=True)
+class _Spelling:
+    text: str
+    folded: str
+    is_number: bool
+    has_digit: bool
+    # The index in _ANSWERS. It is also set for the numbers 0 and 1.
+    truth: int | None
+
+    @classmethod
+    def parse_text(cls, text: str) -> "_Spelling":
+        folded, number = _fold_spelling(normalize_value(text)), _parse_either_number(text, ".")
+        truth = next((index for index, answers in enumerate(_ANSWERS) if folded in answers or number == index), None)
+        return cls(text, folded, number is not None, has_digit(text), truth)
+
+    def may_equal(self, other: "_Spelling") -> bool:
+        """Return False for two numbers, because codes such as 01882 and 1882 are distinct."""
+        if not self.folded or not other.folded or (self.is_number and other.is_number):
+            return False
+        if self.folded == other.folded or (self.truth is not None and self.truth == other.truth):
+            return True
+        return not self.has_digit and not other.has_digit and _is_initial(self.folded, other.folded)
+
+
+@lru_cache(maxsize=1024)
+def _list_matching_spellings(declaration: Declaration, comparison: str, constant: str) -> tuple[_Spelling, ...]:
+    if declaration.type == "text" and comparison == "=":
+        return (_Spelling.parse_text(constant),)
+    values = (value for value in declaration.values if declaration.compare_cell(value, comparison, constant))
+    return tuple(map(_Spelling.parse_text, values))
 
 
 @lru_cache(maxsize=1024)

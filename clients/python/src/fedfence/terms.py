@@ -149,7 +149,10 @@ class Terms:
                 constant = get_compared_value(comparison, value)
                 declaration = imply_declaration(comparison, constant, is_numeric=is_numeric)
             try:
-                if not declaration.compare_cell(record[column], comparison, constant, decimal_separator):
+                result = declaration.compare_cell(record[column], comparison, constant, decimal_separator)
+                if result is None:
+                    declaration.check_spelling(record[column], comparison, constant, decimal_separator)
+                if not result:
                     return False
             except InvalidDataError as error:
                 # Another criterion may still exclude the record.
