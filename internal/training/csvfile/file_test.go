@@ -227,7 +227,7 @@ func TestSumsAreRefusedWithAnyLabelAndLayout(t *testing.T) {
 		strings.Repeat(doses+"Average,100,0.3\nTotal,300,1\n", 2): "line 6",
 		strings.Repeat("Total,300,1\n"+doses, 2):                  "line 2",
 		days + "04,24000,2":                                       "", days + "NA,24000,2": "", days + ",6000,2": "", doses + "Thu,300,1": "",
-		"50,1,0\n60,1,1\n70,1,0\n,3,1": "", "1,1,0\n1,1,0\n1,1,1\n3,3,1": "", "50,100,0\n60,100,0\n,200,0": "",
+		"50,1,0\n60,1,1\n70,1,0\n,3,1": "line 5", "1,1,0\n1,1,0\n1,1,1\n3,3,1": "", "50,100,0\n60,100,0\n,200,0": "line 4",
 		"Total,2,5\nPartial,1,0\nPartial,1,1": "",
 	} {
 		if _, err := readCells(t, "day,age,falls\n"+rows); line == "" {

@@ -36,9 +36,9 @@ func (t *Table) checkFooter(lastRows []Row, signed signedColumns) error {
 		if (len(footer) == 1 || isWord(first.cells[0])) && hasConclusiveSums(footer, records, signed) {
 			index = 0
 		} else if !slices.ContainsFunc(footer, func(row Row) bool { return !isFooterLabel(row.cells[0], records) }) {
+			sums := sumColumns(records)
 			index = slices.IndexFunc(footer, func(row Row) bool {
-				// An empty first cell may be the missing value of a record, whose small numbers match by coincidence.
-				return countLargeSums(row, records, minAddendCount, signed) > 0 || row.cells[0] != "" && sumColumns(records).matchesRow(row)
+				return countLargeSums(row, records, minAddendCount, signed) > 0 || sums.matchesRow(row)
 			})
 		}
 		if index >= 0 {
@@ -49,7 +49,7 @@ func (t *Table) checkFooter(lastRows []Row, signed signedColumns) error {
 }
 
 func sumColumns(rows iter.Seq[Row]) *columnSums {
-	sums := &columnSums{}
+	sums := &columnSums{minAddendCount: 2}
 	for row := range rows {
 		sums.addRow(row)
 	}

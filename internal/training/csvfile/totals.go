@@ -85,6 +85,9 @@ func isWord(cell string) bool {
 type columnSums struct {
 	rowCount int
 	sums     map[sumKey]float64
+	// addendCounts counts the numbers other than 0. A sum of fewer than minAddendCount is no evidence by itself.
+	addendCounts   map[sumKey]int
+	minAddendCount int
 }
 
 type sumKey struct {
@@ -96,12 +99,14 @@ var decimalSeparators = []string{cells.DecimalPoint, cells.DecimalComma}
 
 func (s *columnSums) addRow(row Row) {
 	if s.rowCount++; s.sums == nil {
-		s.sums = map[sumKey]float64{}
+		s.sums, s.addendCounts = map[sumKey]float64{}, map[sumKey]int{}
 	}
 	for _, separator := range decimalSeparators {
 		for i, cell := range row.cells {
-			value, _ := cells.ParseNumber(cell, separator) // Other cells add 0.
-			s.sums[sumKey{i, separator}] += value
+			if value, isNumber := cells.ParseNumber(cell, separator); isNumber && value != 0 {
+				s.sums[sumKey{i, separator}] += value
+				s.addendCounts[sumKey{i, separator}]++
+			}
 		}
 	}
 }
@@ -116,7 +121,9 @@ func (s *columnSums) equalsRow(row Row, allowsTrivialSums bool) bool {
 			switch value, _ := cells.ParseNumber(cell, separator); {
 			case value == 0:
 			case math.Abs(value-s.sums[sumKey{i, separator}]) < 1e-6*math.Abs(value):
-				balance, largestSum = balance+1, max(largestSum, math.Abs(value))
+				if balance++; s.addendCounts[sumKey{i, separator}] >= s.minAddendCount {
+					largestSum = max(largestSum, math.Abs(value))
+				}
 			default:
 				balance--
 			}

@@ -164,7 +164,7 @@ func TestAmbiguousNumberNeedsExactlyOnePlausibleReading(t *testing.T) {
 	for _, c := range []struct {
 		keys, rows string
 		isRefused  bool
-	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", false}} {
+	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", true}} {
 		spec, err := buildSampleSpec(t, "x,y\n2,0\n6,1\n", c.keys)
 		require.NoError(t, err)
 		_, err = spec.LoadFile(writeFile(t, "x;y\n"+c.rows))
@@ -179,4 +179,19 @@ func TestCriterionOnTheColumnOfASignLabelNeedsEvidenceForTheSeparator(t *testing
 	definition := Definition{Label: "dose > 0", Ranges: map[string][]float64{"x": {0, 2}}}
 	_, err := loadColumn(t, definition, "x;dose\n1;0\n1;1,125\n1;7,125\n", "x", "dose > 5")
 	require.ErrorContains(t, err, `line 3: eligibility criterion "dose > 5": the separator`)
+}
+
+func TestOtherSpellingOfAComparedValueIsRefusedUnlessAnotherCriterionExcludesItsRow(t *testing.T) {
+	const text = "diabetic,chol,y\nyes,200,1\nYes,400,0\nno,100,0\n"
+	definition := Definition{Label: "y > 0", Ranges: map[string][]float64{"chol": {100, 500}}}
+	_, err := loadColumn(t, definition, text, "chol", "diabetic = yes")
+	require.ErrorContains(t, err, `line 3: eligibility criterion "diabetic = yes": "Yes" may be another spelling of "yes"`)
+	values, err := loadColumn(t, definition, text, "chol", "diabetic = yes", "chol < 300")
+	require.NoError(t, err)
+	require.Equal(t, []string{"200"}, values)
+
+	definition.Categories = map[string][]string{"genotype": {"AA", "Aa"}}
+	values, err = loadColumn(t, definition, "genotype,chol,y\nAA,200,1\nAa,400,0\n", "chol", "genotype = AA")
+	require.NoError(t, err)
+	require.Equal(t, []string{"200"}, values)
 }

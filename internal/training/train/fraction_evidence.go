@@ -1,18 +1,24 @@
 package train
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
-// fractionCheck refuses a file in which only the sample's range makes a fraction of a number such as 1,200, and the
-// other numbers contradict that. It changes the meaning of no cell.
+// errSufficientEvidence ends the scan of checkEvidence.
+var errSufficientEvidence = errors.New("every fraction has evidence")
+
+// fractionCheck refuses a file in which only the sample's range makes a fraction of a number such as 1,200, and neither
+// the file nor the sample shows that decimal separator. It changes the meaning of no cell.
 type fractionCheck struct {
-	readers []columnReader
+	readers          []columnReader
+	sampleSeparators map[string]string
 	// inferredIndexes are those of the readers with neither a decimal separator nor an entry in Spec.Ranges.
 	inferredIndexes []int
 	// fractions has the first such number of each column and decimal separator, in the order of the file.
@@ -34,7 +40,7 @@ type ambiguousFraction struct {
 
 // newFractionCheck takes the decimalSeparator of cells.Column.NewReader.
 func (s *Spec) newFractionCheck(readers []columnReader, decimalSeparator string) *fractionCheck {
-	check := &fractionCheck{readers: readers, isNoted: map[fractionKey]bool{}}
+	check := &fractionCheck{readers: readers, sampleSeparators: s.SampleSeparators, isNoted: map[fractionKey]bool{}}
 	for i, reader := range readers {
 		_, hasStatedRange := s.Ranges[reader.declaration.Name]
 		if reader.declaration.Type == cells.TypeNumber && decimalSeparator == "" && reader.declaration.DecimalSeparator == "" && !hasStatedRange {
@@ -59,34 +65,39 @@ func (c *fractionCheck) addRow(row csvfile.Row) {
 	}
 }
 
-// checkEvidence accepts a fraction if a number of source needs its decimal separator. Otherwise it
-// refuses the fraction if a number needs the other separator, or its column has an unambiguous one.
+// checkEvidence accepts a fraction if a number of source needs its decimal separator,
+// or if none needs the other one and its column has that separator in Spec.SampleSeparators.
 func (c *fractionCheck) checkEvidence(source *csvfile.Table) error {
 	if len(c.fractions) == 0 {
 		return nil
 	}
 	var numbers numberSummary
-	hasUnambiguousNumber := make([]bool, len(c.readers))
+	needsSeparator := func(isComma bool) bool { return isComma && numbers.needsComma || !isComma && numbers.needsPoint }
+	lacksEvidence := func(fraction ambiguousFraction) bool { return !needsSeparator(fraction.hasComma) }
 	err := source.SelectCompleteRows().ForEachRow(func(row csvfile.Row) error {
-		for i, reader := range c.readers {
+		for _, reader := range c.readers {
 			cell, _ := row.ReadCell(reader.cellIndex) // An unreadable cell counts as missing.
 			if reader.declaration.Type != cells.TypeNumber || cells.IsAmbiguousNumber(cell) {
 				continue
 			}
-			if value, _ := reader.ReadCell(cell); value.State == cells.Valid {
-				hasUnambiguousNumber[i] = true
+			if value, _ := reader.ReadCell(cell); value.State == cells.Valid || value.State == cells.Implausible {
 				numbers.addCell(cell)
 			}
 		}
+		if !slices.ContainsFunc(c.fractions, lacksEvidence) {
+			return errSufficientEvidence
+		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errSufficientEvidence) {
 		return err
 	}
-	needsSeparator := map[bool]bool{false: numbers.needsPoint, true: numbers.needsComma}
 	for _, fraction := range c.fractions {
-		if !needsSeparator[fraction.hasComma] && (needsSeparator[!fraction.hasComma] || hasUnambiguousNumber[fraction.readerIndex]) {
-			return fmt.Errorf("line %d: column %q: the separator in %.40q %w", fraction.line, c.readers[fraction.readerIndex].declaration.Name, fraction.cell, cells.ErrAmbiguousNumber)
+		name := c.readers[fraction.readerIndex].declaration.Name
+		separator, isInSample := c.sampleSeparators[name]
+		resemblesSample := isInSample && strings.Contains(fraction.cell, separator) && !needsSeparator(!fraction.hasComma)
+		if lacksEvidence(fraction) && !resemblesSample {
+			return fmt.Errorf("line %d: column %q: the separator in %.40q %w", fraction.line, name, fraction.cell, cells.ErrAmbiguousNumber)
 		}
 	}
 	return nil

@@ -112,13 +112,18 @@ func (p *Predictor) PredictFile(ctx context.Context, path string, options Predic
 	var batchErr error
 	source, err := run.openTable(path, options)
 	if err == nil {
+		fractions := p.spec.newFractionCheck(run.readers, options.DecimalSeparator)
 		err = source.ForEachRow(func(row csvfile.Row) error {
+			fractions.addRow(row)
 			if err := run.appendRow(row); err != nil || len(run.inputs) < maxBatchValueCount {
 				return err
 			}
 			batchErr = run.flushBatch(ctx, handle)
 			return batchErr
 		})
+		if err == nil {
+			err = fractions.checkEvidence(source)
+		}
 	}
 	switch {
 	case batchErr != nil:
