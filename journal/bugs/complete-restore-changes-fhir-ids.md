@@ -1,6 +1,6 @@
 # After a complete restore, a revocation leaves the exported Consent active
 
-- **Status:** fixed for a complete log. [Open for an incomplete one](fhir-ids-change-after-restore.md)
+- **Status:** fixed. [A later fix](fhir-ids-change-after-restore.md), for an incomplete log, takes the `id` from the grant
 - **Found by:** a reviewer of the [admitted remainders](../measurements/admitted-remainders.md), a model, on real processes.
 - **Symptom:** The mandate continued, and the patient then revoked it. An importer that updates by `id` had two Consents, and the first was still `active`.
 - **Cause:** The `id` and the identifier systems had the current cluster's ID.

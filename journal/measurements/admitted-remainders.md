@@ -6,13 +6,13 @@ The reviewers are models. They wrote none of the code, except that the second ma
 | Class | Fixed | Bug | Cannot be fixed | Outside the model | Not reproduced |
 | --- | --- | --- | --- | --- | --- |
 | Loss | 9 | 6 | 4 | 2 | 1 |
-| Wrong answer | 14 | 6 | 5 | 1 | 0 |
+| Wrong answer | 17 | 3 | 5 | 1 | 0 |
 | Security | 8 | 8 | 2 | 5 | 0 |
 | Crash or hang | 2 | 6 | 3 | 1 | 1 |
 | Broken promise | 2 | 10 | 3 | 1 | 0 |
 | Unexplained | 0 | 0 | 0 | 0 | 10 |
 | Untried lead | 1 | 1 | 0 | 0 | 4 |
-| All | 36 | 37 | 17 | 10 | 16 |
+| All | 39 | 34 | 17 | 10 | 16 |
 
 A fixed item names its test, and some were fixed during this review. A bug is open, wholly or in part, and the [known issues](../../docs/known-issues.md) rank those of the product.
 An item outside the model needs a fault that the [trust model](../../docs/reference/guarantees.md#trust-model) excludes. One that was not reproduced says what was tried, and what was not.
@@ -58,10 +58,10 @@ Where a lesser part of a fixed item remains, the evidence names it. Each table u
 | shifted-row-uploads-unsigned-column | Every row lacks a cell and has an unquoted separator | Cannot be fixed | Ran: `viral_load` was published as `weight`. Those bytes are a valid table, with a number in the plausible range under `weight`. With one unshifted row, the device refused the file. |
 | missing-code-meets-criterion | -999 meets `age < 18` | Fixed | [The bug](../bugs/missing-code-meets-criterion.md). Ran: -999, and -1 under `missing_values`, were excluded. Ran `TestEligibilityAndRoundsSelectOnlyValidCells`. |
 | unchecked-criterion-excludes-nobody | `pregnant != yes` accepts `true` and `1` | Fixed | Ran without a sample: `true`, `1` and `Y` were excluded. The same test covers it. A synonym of another word, such as `true` under `smoker != current`, stays eligible unless the terms list the values: no device can know its meaning. |
-| equality-omits-other-letter-case | `= yes` omits `Yes`, and `dx = 250` selects `250.0` | Bug | Ran: both repeat. The first is [open](../bugs/equality-omits-other-letter-case.md). The second has the bytes of a floating-point export of 250, and did not repeat with both codes under `values`. |
+| equality-omits-other-letter-case | `= yes` omits `Yes`, and `dx = 250` selects `250.0` | Fixed | Ran: both repeat. The first is [fixed since](../bugs/equality-omits-other-letter-case.md). The second has the bytes of a floating-point export of 250, and did not repeat with both codes under `values`. |
 | go-delta-loses-small-variance | A float32 delta loses a small variance | Fixed | [Such a delta is refused](../bugs/go-delta-loses-small-variance.md). Ran `TestTrainedParametersKeepAVarianceFarBelowItsParent`. A change of a large integer needs `Update.Delta` in Go. |
-| totals-row-read-as-record | A footer with small or coincidental sums is a record | Fixed | Ran: `Summe,9,1` below numbered days, and a sum that equals a signed addend, were records. [Fixed](../bugs/small-totals-read-as-record.md) since, and both are refused. `(2 rows)` was already refused. Weak sums after an empty first cell, or after a word below other words, still count: a valid record has the same bytes. |
-| thousands-separator-guessed | `1,234` is read by the sample's magnitude | Fixed | Ran: an error if both readings are plausible. But 6, 9 and `1,200` had the mean 5.4, [a regression](../bugs/sample-range-reads-thousands-as-fraction.md) that is fixed since. A file with only such numbers still gets the reading that the sample makes plausible, as a valid file with three decimals must. |
+| totals-row-read-as-record | A footer with small or coincidental sums is a record | Fixed | Ran: `Summe,9,1` below numbered days, and a sum that equals a signed addend, were records. [Fixed](../bugs/small-totals-read-as-record.md) since, and both are refused. `(2 rows)` was already refused. Weak sums after a word below other words still count: a valid record has the same bytes. |
+| thousands-separator-guessed | `1,234` is read by the sample's magnitude | Fixed | Ran: an error if both readings are plausible. But 6, 9 and `1,200` had the mean 5.4, [a regression](../bugs/sample-range-reads-thousands-as-fraction.md) that is fixed since. A file with only such numbers is now refused too. |
 | undeclared-missing-code-read-as-value | An undeclared 999 or -99 near the expected values | Cannot be fixed | Ran: 999 was missing for an expected maximum of 300, and -99 for a sample from -15 to 14. They counted within `[40, 600]` and `[-200, 200]`, where a measurement can have those values. Leaving them out would be the same guess in the other direction. A declared 999 was missing. |
 | one-device-determines-query | One faulty device decides a query without privacy | Bug | A declared range is enforced: ran `TestImpossibleAnswerIsAnOutlierAtAnyWeightShare`. [A false count stays open](../bugs/one-device-determines-query.md), and has the bytes of an honest answer: ran `TestKnownBugQueryIncludesAFalseRecordCountFarAboveTheMedian`. |
 | honest-large-device-omitted | A device with many records is left out | Fixed | [Fixed up to 527,040 records](../bugs/honest-large-device-omitted.md). Ran `TestPlausibleRecordCountIsNoOutlier`. |
@@ -70,10 +70,10 @@ Where a lesser part of a fixed item remains, the evidence names it. Each table u
 | python-layers-swapped | Layers of equal shapes are swapped | Bug | [Open for descending numeric keys](../bugs/python-descending-layers-swapped.md): ran the expected failure `test_known_bug_layers_with_descending_numeric_keys_are_not_swapped`. Read: [a client without `get_parameters` is refused](device-leads.md). |
 | standardize-corrupts-own-trained-model | `--standardize` is accepted on a trained model | Fixed | [The bug](../bugs/standardize-corrupts-own-trained-model.md). Ran `TestStandardizationRefusesATrainedVersionOfAnotherStudy`. Weights that were trained elsewhere cannot be told from random ones. |
 | python-statistics-count-text-as-missing | `80 kg` counts as missing | Fixed | Ran: `device run` refused it, and named the line. Ran `test_statistics_count_no_number_as_missing` and `TestUnreadableNumberIsNotMissing`. |
-| invite-all-invites-label-rows | A label row gets an enrollment code | Bug | Ran: labels among names, user names and random codes were invited, and have the form of an ID. So was `Ward B` between numeric IDs, which is [open](../bugs/invite-all-invites-label-rows.md). `Total` was refused, and a repeated header skipped. |
+| invite-all-invites-label-rows | A label row gets an enrollment code | Fixed | Ran: labels among names, user names and random codes were invited, and have the form of an ID. So was `Ward B` between numeric IDs, which is [fixed since](../bugs/invite-all-invites-label-rows.md). `Total` was refused, and a repeated header skipped. |
 | audit-shows-expired-mandate-active | Slow commits hide an expiry | Fixed | [The bug](../bugs/audit-shows-expired-mandate-active.md). Ran `TestReadIsRepeatedOnlyIfAnActiveMandateHasExpired`. Ledger time stops only without a majority of agreeing clocks, which is outside the model. |
 | wrong-clock-majority-moves-expiry | A majority of wrong clocks moves expiries | Outside the model | Only a minority may have a wrong clock, and the replicas have no other source of time. Ran `TestLedgerTimeThatIsAheadAdvancesAndConverges`. |
-| fhir-consent-stays-active-after-restore | A restore changes every Consent ID | Bug | Ran: after a complete restore and a revocation, an importer still had an active Consent. That is [fixed](../bugs/complete-restore-changes-fhir-ids.md). It stays open after an incomplete log, whose positions are assigned again. |
+| fhir-consent-stays-active-after-restore | A restore changes every Consent ID | Fixed | Ran: after a complete restore and a revocation, an importer still had an active Consent. That is [fixed](../bugs/complete-restore-changes-fhir-ids.md). After an incomplete log it is [fixed](../bugs/fhir-ids-change-after-restore.md) too, except for the grants that the log lost. |
 | reapply-disables-new-key | `patient reapply` disables a key whose record is lost | Fixed | [The kind now comes from the database](../bugs/repeated-reapply-disables-new-key.md). Ran `TestRepeatedReapplyRecognizesReplacementsWhoseRecordsAreLost`. Read: the false `GRANT_CONFLICT` remains, needs the loss of every copy of a segment, and can be overridden. |
 | later-audit-page-omits-closure | A closure that is repeated within one millisecond | Fixed | Repeated in a test of the state machine, and [fixed](../bugs/audit-later-page-current-key.md) since: `TestLaterAuditPageKeepsAClosureThatIsRepeatedInItsMillisecond`. |
 | device-counts-charge-twice | A device stops before its budget is spent | Fixed | Read: [the mechanism is removed](device-leads.md). Ran `TestAbortedRoundsSpendNoSharedBudget`. |

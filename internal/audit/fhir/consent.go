@@ -36,27 +36,42 @@ type Object = map[string]any
 
 // Source is one patient's consent history.
 type Source struct {
-	// Cluster is the result of FindNamespace.
-	Cluster protocol.ClusterID
+	Cluster *protocol.Cluster
 	Patient protocol.PatientID
 	// Audit is merged from all pages.
 	Audit   *fedfencev1.GetAuditResponse
 	Studies []*fedfencev1.Study
-	// Receipts holds each grant's receipt, by position. It contains the bytes that the patient signed.
-	Receipts map[uint64]string
+	// Grants has an element for each mandate, by grant position.
+	Grants map[uint64]Grant
 }
 
-// FindNamespace returns the cluster ID in the resource IDs and identifier systems of cluster. It is that of the predecessor
-// after a restore from a complete log. After an incomplete one it is new, because positions and study IDs are assigned again.
-func FindNamespace(cluster *protocol.Cluster) protocol.ClusterID {
-	current := *cluster
-	for _, predecessor := range slices.Backward(cluster.Predecessors) {
-		if !current.LogComplete {
-			break
+// Grant is what a grant's receipt adds to its mandate.
+type Grant struct {
+	// Receipt contains the bytes that the patient signed.
+	Receipt string
+	// Cluster is the ID in those bytes, which no restore changes. A position alone is not unique: a restore assigns lost ones again.
+	Cluster protocol.ClusterID
+}
+
+// consentSource is the Source of one mandate.
+type consentSource struct {
+	Grant
+
+	Patient protocol.PatientID
+	// namespace is the result of findNamespace.
+	namespace protocol.ClusterID
+}
+
+// findNamespace returns the cluster ID in the identifier systems of a grant to the cluster id. A restore from a complete
+// log keeps it. After an incomplete one it is new, because study IDs and mandate indexes are assigned again.
+func findNamespace(description *protocol.Cluster, id protocol.ClusterID) protocol.ClusterID {
+	clusters := append(slices.Clip(description.Predecessors), *description)
+	for i := len(clusters) - 1; i > 0; i-- {
+		if clusters[i].ID == id && clusters[i].LogComplete {
+			id = clusters[i-1].ID
 		}
-		current = predecessor
 	}
-	return current.ID
+	return id
 }
 
 // BuildBundle returns a collection with one Consent per mandate.
@@ -73,7 +88,9 @@ func BuildBundle(source Source) Object {
 	}
 	var entries []Object
 	for _, mandate := range source.Audit.GetMandates() {
-		consent := source.buildConsent(mandate, studies[mandate.GetMandate().GetStudyId()], eventTimesMs[mandate.GetEndPosition()])
+		grant := source.Grants[mandate.GetGrantPosition()]
+		mandateSource := consentSource{Grant: grant, Patient: source.Patient, namespace: findNamespace(source.Cluster, grant.Cluster)}
+		consent := mandateSource.buildConsent(mandate, studies[mandate.GetMandate().GetStudyId()], eventTimesMs[mandate.GetEndPosition()])
 		entries = append(entries, Object{"fullUrl": fmt.Sprintf("%sConsent/%s", baseURL, consent["id"]), "resource": consent})
 	}
 	bundle := Object{"resourceType": "Bundle", "type": "collection"}
@@ -83,7 +100,7 @@ func BuildBundle(source Source) Object {
 	return bundle
 }
 
-func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, study *fedfencev1.Study, endTimeMs int64) Object {
+func (s consentSource) buildConsent(mandate *fedfencev1.AuditMandate, study *fedfencev1.Study, endTimeMs int64) Object {
 	status, state, position := "inactive", formatState(mandate, study), mandate.GetGrantPosition()
 	if state == "active" {
 		status = state
@@ -101,7 +118,7 @@ func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, study *fedfencev1
 		"dateTime":     formatTime(mandate.GetGrantTimeMs()),
 		"performer":    []Object{patient},
 		"sourceAttachment": Object{
-			"contentType": "text/plain; charset=utf-8", "title": fmt.Sprintf("receipt-%d.tlog-proof", position), "data": []byte(s.Receipts[position]),
+			"contentType": "text/plain; charset=utf-8", "title": fmt.Sprintf("receipt-%d.tlog-proof", position), "data": []byte(s.Receipt),
 		},
 		// Some consumers take the default decision from policyRule, and others from the root provision.
 		"policyRule": newConcept(terminology+"v3-ActCode", "OPTOUT"),
@@ -142,7 +159,7 @@ func buildPeriod(mandate *fedfencev1.AuditMandate) Object {
 
 // buildPermission names the study as its only purpose, because a request need match only one of several.
 // A consumer that does not evaluate purposes must still refuse the modifier extension unless it understands it.
-func (s Source) buildPermission(mandate *fedfencev1.AuditMandate, owner string) Object {
+func (s consentSource) buildPermission(mandate *fedfencev1.AuditMandate, owner string) Object {
 	var fields []Object
 	for _, field := range mandate.GetScope().GetFields() {
 		fields = append(fields, newConcept(baseURL+"CodeSystem/data-field", field))
@@ -173,7 +190,7 @@ func listPurposeLabels(purpose string) []Object {
 	}
 }
 
-func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, state string, endTimeMs int64) []Object {
+func (s consentSource) buildExtensions(mandate *fedfencev1.AuditMandate, state string, endTimeMs int64) []Object {
 	scope := mandate.GetScope()
 	extensions := []Object{
 		{"url": extensionPrefix + "study", "valueReference": s.newStudyReference(mandate)},
@@ -195,20 +212,20 @@ func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, state string, 
 }
 
 // getSystem returns the URL of the cluster's identifiers of one kind.
-func (s Source) getSystem(kind string) string {
-	return fmt.Sprintf("%s%v/%s", baseURL, s.Cluster, kind)
+func (s consentSource) getSystem(kind string) string {
+	return fmt.Sprintf("%s%v/%s", baseURL, s.namespace, kind)
 }
 
-func (s Source) newStudyReference(mandate *fedfencev1.AuditMandate) Object {
+func (s consentSource) newStudyReference(mandate *fedfencev1.AuditMandate) Object {
 	return s.newReference("ResearchStudy", "study", mandate.GetStudyName())
 }
 
-func (s Source) newIdentifier(kind, value string) Object {
+func (s consentSource) newIdentifier(kind, value string) Object {
 	return Object{"system": s.getSystem(kind), "value": value}
 }
 
 // newReference returns a logical reference: the ledger holds no resource to point to.
-func (s Source) newReference(resourceType, kind, value string) Object {
+func (s consentSource) newReference(resourceType, kind, value string) Object {
 	return Object{"type": resourceType, "identifier": s.newIdentifier(kind, value)}
 }
 

@@ -21,7 +21,7 @@ const schemaVariable = "FEDFENCE_FHIR_SCHEMA"
 // newSource returns a mandate in every state, with extreme values.
 func newSource() Source {
 	source := Source{
-		Cluster: protocol.NewID(), Patient: protocol.NewID(), Studies: []*fedfencev1.Study{{Id: 1, Owner: "vu.lan"}}, Receipts: make(map[uint64]string),
+		Cluster: &protocol.Cluster{ID: protocol.NewID()}, Patient: protocol.NewID(), Studies: []*fedfencev1.Study{{Id: 1, Owner: "vu.lan"}}, Grants: make(map[uint64]Grant),
 		Audit: &fedfencev1.GetAuditResponse{Revocations: []*fedfencev1.AuditRevocation{{Position: math.MaxUint64, TimeMs: 9000}}},
 	}
 	for i, mandate := range []*fedfencev1.AuditMandate{
@@ -34,7 +34,7 @@ func newSource() Source {
 		mandate.Mandate, mandate.StudyName = &fedfencev1.MandateRef{StudyId: 1, Index: uint32(i)}, "rare_arrhythmia"
 		mandate.GrantPosition, mandate.GrantTimeMs = uint64(i+1), int64(i+1)*1000
 		mandate.Scope = &fedfencev1.Scope{Purpose: "arrhythmia_research", Fields: []string{"age", "ecg"}, Compensation: protocol.MaxCompensation, Currency: "VND"}
-		source.Audit.Mandates, source.Receipts[mandate.GrantPosition] = append(source.Audit.Mandates, mandate), "receipt"
+		source.Audit.Mandates, source.Grants[mandate.GrantPosition] = append(source.Audit.Mandates, mandate), Grant{"receipt", source.Cluster.ID}
 	}
 	source.Audit.Mandates[4].Scope.Purpose, source.Audit.Mandates[4].Scope.Compensation = diseaseResearchCode, 0
 	source.Audit.Mandates[4].TermsHash = new(sha256.Sum256([]byte("Hello World!")))[:]
@@ -152,7 +152,7 @@ func TestConsentDeniesEverythingButItsStudy(t *testing.T) {
 		require.Equal(t, []any{"deny"}, selectPath(consent, "provision.type"))
 		permission := selectPath(consent, "provision.provision")
 		require.Equal(t, []any{"permit"}, selectPath(permission, "type"))
-		require.Equal(t, []any{Object{"system": baseURL + source.Cluster.String() + "/study", "code": "rare_arrhythmia"}}, selectPath(permission, "purpose"))
+		require.Equal(t, []any{Object{"system": baseURL + source.Cluster.ID.String() + "/study", "code": "rare_arrhythmia"}}, selectPath(permission, "purpose"))
 		require.Equal(t, []any{"rare_arrhythmia"}, selectPath(permission, "modifierExtension.valueReference.identifier.value"))
 		require.Equal(t, selectPath(consent, "provision.period"), selectPath(permission, "period"))
 	}
@@ -197,11 +197,15 @@ func TestConsentNamesTheSignedTermsAndEndsWithItsCoverage(t *testing.T) {
 func TestNamespaceChangesOnlyWithAnIncompleteRestore(t *testing.T) {
 	cluster := protocol.Cluster{ID: protocol.NewID()}
 	expected := cluster.ID
+	namespaceByCluster := map[protocol.ClusterID]protocol.ClusterID{cluster.ID: expected}
 	for _, isComplete := range []bool{true, true, false, true, false, false, true} {
 		cluster = protocol.Cluster{ID: protocol.NewID(), LogComplete: isComplete, Predecessors: append(cluster.Predecessors, cluster)}
 		if !isComplete {
 			expected = cluster.ID
 		}
-		require.Equal(t, expected, FindNamespace(&cluster))
+		namespaceByCluster[cluster.ID] = expected
+		for id, namespace := range namespaceByCluster {
+			require.Equal(t, namespace, findNamespace(&cluster, id))
+		}
 	}
 }
