@@ -118,6 +118,18 @@ type Config struct {
 
 // LoadSettings reads node.json from a node directory.
 func LoadSettings(directory string) (*Settings, error) {
+	settings, err := readSettings(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifySecretChecksum(directory, settings); err != nil {
+		return nil, err
+	}
+	return settings, nil
+}
+
+// readSettings is LoadSettings without the verification of the checksum.
+func readSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, SettingsFileName)
 	settings := new(Settings)
 	if err := jsonfile.ReadValue(path, SettingsFormatVersion, settings); errors.Is(err, fs.ErrNotExist) {
@@ -128,15 +140,16 @@ func LoadSettings(directory string) (*Settings, error) {
 	if len(settings.Secret) != SecretSize {
 		return nil, fmt.Errorf("%s has a secret of %d bytes, expected %d", path, len(settings.Secret), SecretSize)
 	}
-	if err := verifySecretChecksum(directory, settings); err != nil {
-		return nil, err
-	}
 	return settings, nil
+}
+
+func writeSettings(directory string, settings *Settings) error {
+	return jsonfile.WriteValue(filepath.Join(directory, SettingsFileName), settings, 0o600)
 }
 
 // SaveSettings atomically replaces node.json in a node directory, and then the checksum of its secret.
 func SaveSettings(directory string, settings *Settings) error {
-	if err := jsonfile.WriteValue(filepath.Join(directory, SettingsFileName), settings, 0o600); err != nil {
+	if err := writeSettings(directory, settings); err != nil {
 		return err
 	}
 	return saveSecretChecksum(directory, settings.SecretGeneration, settings.Secret)
@@ -207,7 +220,10 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 	}
 	_, err = ParseHost(c.Address)
 	c.trust.revokeNodes(settings.RevokedNodes)
-	return errors.Join(err, ValidateSiteName(c.Site), c.useSecrets(settings))
+	if err := errors.Join(err, ValidateSiteName(c.Site), c.useSecrets(settings)); err != nil {
+		return err
+	}
+	return c.verifyCheckpointKey(settings)
 }
 
 // ListLedgerMembers returns the names and addresses of the cluster file's ledgers.

@@ -8,7 +8,11 @@ import (
 	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
+
+const secretRepairInstruction = "replace secret, secret_generation, checkpoint_signing_key and checkpoint_certificate " +
+	"with those that another node of this role has, and delete " + ChecksumFileName
 
 // The checksum has a file of its own, because earlier releases refuse an unknown key in node.json.
 // That file has the secret's generation and hash.
@@ -38,6 +42,16 @@ func verifySecretChecksum(directory string, settings *Settings) error {
 	if len(stored) != len(actual) || (stored[0] == actual[0]) == (stored[1] == actual[1]) {
 		return nil
 	}
-	return fmt.Errorf("secret or secret_generation in %s does not match %s: copy both values from another node of this role, and delete %[2]s",
-		filepath.Join(directory, SettingsFileName), ChecksumFileName)
+	return fmt.Errorf("secret or secret_generation in %s does not match %s: %s",
+		filepath.Join(directory, SettingsFileName), ChecksumFileName, secretRepairInstruction)
+}
+
+// verifyCheckpointKey returns an error if a ledger has a rotated secret with the checkpoint key or certificate
+// of another generation. ApplyTrust would not replace them, and no auditor would accept its checkpoints.
+func (c *Config) verifyCheckpointKey(settings *Settings) error {
+	secret := c.GetSecrets()
+	if c.Role != pki.RoleLedger || secret.Generation == 0 || secret.HasCheckpointKey(settings.CheckpointSigningKey, settings.CheckpointCertificate) {
+		return nil
+	}
+	return fmt.Errorf("checkpoint_signing_key or checkpoint_certificate in %s does not match secret: %s", SettingsFileName, secretRepairInstruction)
 }

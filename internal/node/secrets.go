@@ -60,9 +60,20 @@ func (s *Settings) SetSecret(secret *pki.RoleSecret, checkpointCertificate []byt
 	}
 }
 
-// AddRevokedNodes adds the names that trust has revoked.
-func (s *Settings) AddRevokedNodes(trust *fedfencev1.NodeTrust) {
-	s.RevokedNodes = mergeNames(s.RevokedNodes, ListRevokedNames(trust))
+// SaveRotation adds trust's revoked nodes to node.json, and replaces its secret unless secret is nil or not later.
+// A checksum mismatch is no error: a replaced secret repairs it, and otherwise it remains for the next start to report.
+func SaveRotation(directory string, trust *fedfencev1.NodeTrust, secret *pki.RoleSecret, checkpointCertificate []byte) error {
+	settings, err := readSettings(directory)
+	if err != nil {
+		return err
+	}
+	settings.RevokedNodes = mergeNames(settings.RevokedNodes, ListRevokedNames(trust))
+	if secret != nil && secret.Generation > settings.SecretGeneration {
+		settings.SetSecret(secret, checkpointCertificate)
+	} else if verifySecretChecksum(directory, settings) != nil {
+		return writeSettings(directory, settings)
+	}
+	return SaveSettings(directory, settings)
 }
 
 // ListRevokedNames returns the names of the nodes that trust has revoked.
@@ -108,13 +119,7 @@ func (c *Config) ApplyTrust(trust *fedfencev1.NodeTrust) {
 	c.Logger.Info("applied a secret rotation", "secret_generation", c.GetSecrets().Generation, "revoked_nodes", ListRevokedNames(trust))
 
 	// The ledger keeps the ciphertext, but a credential that an earlier release renewed cannot decrypt it.
-	settings, err := LoadSettings(c.trust.directory)
-	if err == nil {
-		settings.AddRevokedNodes(trust)
-		settings.SetSecret(&c.GetSecrets().RoleSecret, rotation.GetCheckpointCertificate())
-		err = SaveSettings(c.trust.directory, settings)
-	}
-	if err != nil {
+	if err := SaveRotation(c.trust.directory, trust, &c.GetSecrets().RoleSecret, rotation.GetCheckpointCertificate()); err != nil {
 		c.Logger.Error("the rotation is in effect, but was not saved in "+SettingsFileName, "error", err)
 	}
 }

@@ -162,9 +162,14 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 		if err := s.db.Checkpoint(directory); err != nil {
 			return State{}, fmt.Errorf("create checkpoint %s: %w", directory, l.classifyCheckpointError(err))
 		}
-		state, err := l.readCheckpointState(directory, s.stop)
+		// Damage of the copy does not stop the store, whose own reads verify each block. A read failure does.
+		state, err := l.readCheckpointState(directory, func(err error) {
+			if IsReadFailure(err) {
+				s.stop(err)
+			}
+		})
 		if err != nil {
-			return State{}, errors.Join(fmt.Errorf("read checkpoint %s: %w", directory, s.reportError(err)), l.options.FS.RemoveAll(directory))
+			return State{}, errors.Join(fmt.Errorf("read checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(directory))
 		}
 		return state, nil
 	})

@@ -93,6 +93,13 @@ func (s *RoleSecret) DeriveCheckpointKey() string {
 	return key
 }
 
+// HasCheckpointKey reports whether signingKey is that of DeriveCheckpointKey, and the DER certificate is for that key.
+func (s *RoleSecret) HasCheckpointKey(signingKey string, certificate []byte) bool {
+	parsed, err := x509.ParseCertificate(certificate)
+	publicKey := ed25519.NewKeyFromSeed(s.deriveCheckpointSeed()).Public().(ed25519.PublicKey)
+	return err == nil && publicKey.Equal(parsed.PublicKey) && signingKey == s.DeriveCheckpointKey()
+}
+
 // CertifyCheckpointKey returns a DER certificate of the checkpoint key of secret. Its common name is the
 // origin of the checkpoints, which no credential can have, and it names no role and no host.
 func (a *Authority) CertifyCheckpointKey(secret *RoleSecret) ([]byte, error) {

@@ -102,22 +102,18 @@ func (r *Rotation) CheckRecipient(name string, serialNumber []byte) error {
 // SaveResult writes a committed rotation to the cluster directory: cluster as its cluster file, and the
 // secret and trust's revocations to each node directory, from which replaced and added nodes start.
 // The caller must have read cluster under the lock of LockDirectory.
+// An error of one node directory prevents no other write.
 func (r *Rotation) SaveResult(cluster *protocol.Cluster, trust *fedfencev1.NodeTrust) error {
+	var nodeErrors error
 	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
-		nodeDirectory := GetNodePath(r.directory, server.Name)
-		settings, err := node.LoadSettings(nodeDirectory)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // The directory was moved to the node's machine.
-		} else if err != nil {
-			return err
-		}
-		settings.AddRevokedNodes(trust)
+		var secret *pki.RoleSecret
 		if slices.Contains(cluster.Aggregators, server) == (r.secret.Role == pki.RoleAggregator) {
-			settings.SetSecret(r.secret, r.Command.CheckpointCertificate)
+			secret = r.secret
 		}
-		if err := node.SaveSettings(nodeDirectory, settings); err != nil {
-			return err
+		err := node.SaveRotation(GetNodePath(r.directory, server.Name), trust, secret, r.Command.CheckpointCertificate)
+		if !errors.Is(err, fs.ErrNotExist) { // A missing directory was moved to the node's machine.
+			nodeErrors = errors.Join(nodeErrors, err)
 		}
 	}
-	return writeClusterFile(r.directory, cluster)
+	return errors.Join(nodeErrors, writeClusterFile(r.directory, cluster))
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
 func TestKnownBugSnapshotIsRefusedWithinTheLastQuarterOfTheReserve(t *testing.T) {
@@ -29,4 +31,20 @@ func TestKnownBugBallastStaysOnAVolumeWithoutInodes(t *testing.T) {
 	s.AdjustBallast()
 	_, err := disk.Stat(options.getPath(ballastName))
 	require.NoError(t, err, "if a lack of inodes now releases the ballast, update inode-exhaustion-panics-replicas.md")
+}
+
+// The store's own reads, such as those of a compaction, do not wait until the other voters are a majority.
+func TestKnownBugReadOfADamagedTableStopsTheSenderOfASnapshot(t *testing.T) {
+	options := newOptions(vfs.NewMem())
+	s := openWithRecords(t, options)
+	damageColdBlock(t, options.FS)
+	require.NoError(t, s.Close())
+	s, _, err := Open(options) // The block cache is now empty.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	_, err = writeSnapshot(t, s)
+	require.ErrorIs(t, err, statemachine.ErrCorrupt)
+	_, err = s.GetLedger().ListRecords(0, recordCount, 1<<30)
+	require.ErrorContains(t, err, "checksum mismatch")
+	require.ErrorIs(t, s.CheckLedger(), statemachine.ErrCorrupt, "if the replica now continues, update failed-checkpoint-ends-majority.md")
 }

@@ -76,7 +76,7 @@ func (s *Storage) noteSnapshotError(err error) {
 	}
 }
 
-// GetSnapshotDamage returns the damage that SendSnapshot has found, or nil. Like that of FindDamage, it is not fatal.
+// GetSnapshotDamage returns the damage that SendSnapshot or ExportCheckpoint has found, or nil. Like that of FindDamage, it is not fatal.
 func (s *Storage) GetSnapshotDamage() error {
 	if damage := s.snapshotDamage.Load(); damage != nil {
 		return *damage

@@ -132,6 +132,18 @@ func TestSenderWithoutItsOptionsFileReportsLatentDamage(t *testing.T) {
 	requireLatentDamage(t, s)
 }
 
+func TestSenderWhoseCheckpointDoesNotOpenReportsLatentDamage(t *testing.T) {
+	options := newOptions(nil)
+	options.FS, options.Directory = vfs.Default, t.TempDir()
+	s := openWithRecords(t, options)
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "state", "store-*", "OPTIONS-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], []byte("[Options]\n  comparer=damaged\n"), 0o600))
+	_, err = writeSnapshot(t, s)
+	require.ErrorContains(t, err, "read checkpoint")
+	requireLatentDamage(t, s)
+}
+
 func TestSenderWithADamagedManifestReportsLatentDamage(t *testing.T) {
 	options := newOptions(vfs.NewMem())
 	s := openWithRecords(t, options)
