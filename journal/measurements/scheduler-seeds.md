@@ -28,12 +28,28 @@ All results are simulations. The property tests of `rotation` draw new seeds in 
 `TestStudiesPublishWithAnyOneServerSlow` and `TestEveryCohortFillsInTheFirstHalfOfItsRound` passed with offsets 1 to 12 before the changes, and with 101 to 112 after them.
 The first also passed with each slow replica and offsets 13 to 162. Its 23 failures of 150 had [a cause that was already fixed](../bugs/lagging-coordinator-grants-no-quota.md).
 
+## After the next changes
+
+These [hold the level for refused patients](../bugs/pollers-keep-every-turn.md), and revert the faster recovery of a link's limit. Offsets 2,001 to 2,024 ran once on each side, and served no tuning.
+
+| Failures of 24 | Before | After |
+| --- | --- | --- |
+| `TestCohortsFillInRandomWorkloads` | 16 | 16 |
+| `TestLinkLimitFollowsTheLinksCapacity` | 0 | **11** |
+| `TestRotationIsEvenAndOverbookingBounded` | 4 | 4 |
+| `TestPollingGainsAtMostThreeTurnsBesideVacancyTurnsUnderRepeatedFaults` | 4 | 3 |
+| `TestCohortsFillAfterAChangeOfTheRoundDuration` | 2 | 2 |
+| `TestCohortsFillAfterAnOutage`, `TestCohortFillsSoonAfterMostDevicesGoOffline` | 1 each | 1 each |
+| Total | 28 | 38 |
+
+The link's test has only the meter, and is back at its earlier rate of 12 in 24.
+
 ## Causes
 
 | Test | Cause | Result |
 | --- | --- | --- |
 | Only rarely awake devices remain; devices that left | The rising minimum count made absent patients active, so the level stalled and refused those who came | [Fixed](../bugs/ineligible-signers-reduce-phone-cohorts.md) |
-| The link's limit | It needed slightly over 15 s to recover | [Fixed](../bugs/link-limit-outlasts-short-rounds.md) |
+| The link's limit | It needed slightly over 15 s to recover | [Open again](../bugs/link-limit-outlasts-short-rounds.md): the fix was reverted |
 | Phones | The surplus of a long window fell to 1% to 6% of the cohort | Its standby is half as large again. The one remaining failure was not traced |
 | After an outage | Lists of standby appointments from the first round after it end together, at up to 1.16 check-ins per selection against a limit of 1.15 | Rarer since patients who are behind are spread |
 | The polling lead | **The check was wrong.** It required a cohort of 95 when fewer of the 100 devices were online | A round must now select 99% of its limit, or of all online devices if they are fewer |
@@ -69,4 +85,4 @@ The polling test's increase comes from spreading the patients who are behind: wi
 | No test covers that an upload's receive window grows only below half of the budget | **Still so.** All tests of `deviceapi` pass without the condition. |
 | A query fills in three quarters of its round | So it does in a paused study, and devices are selected for that long: `TestCohortOfAPausedStudyReachesAnyQuery` shows that it misses nobody. Filling in half would take 50% more idle check-ins for the same result, and is not done. |
 | Rounds after a loss of devices or a shorter duration are short | **Still so,** as above. A query in such a round is short too. |
-| A query whose transfers saturate the link fails | **Still so,** by reading and by `TestQueryDoesNotChangeTheLimitOfTrainingRounds`; it was not run on a slow link. A query has one round, and a reduced cohort [truncated queries](../bugs/stale-cohort-limit-truncates-query.md) without notice. No fix was tried. |
+| A query whose transfers saturate the link fails | **Still so,** by reading and by `TestQueryDoesNotChangeTheLimitOfTrainingRounds`. A query has one round, and a reduced cohort [truncated queries](../bugs/stale-cohort-limit-truncates-query.md) without notice. [On a slow link](../bugs/link-limit-truncates-query.md), three of three aborted. |

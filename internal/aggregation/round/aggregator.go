@@ -168,6 +168,9 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 		}
 		r = newRound(study, a.config.Name, a.config.Retention.NewLog())
 		a.rounds[studyID] = r
+		if r.info.GetQuery() != nil {
+			a.meter.ReleaseStaleLinkLimit() // The limit rises over several rounds, and a query has only one.
+		}
 	}
 	return study, r
 }

@@ -84,8 +84,9 @@ func (r *round) isFullWithout(mandate uint32) bool {
 }
 
 // isAtCapacity reports whether this aggregator has selected its part of a cohort that the plan limits below the quota.
+// A query has such a plan only if it was requested while its round was being opened.
 func (p *studyPlan) isAtCapacity(r *round) bool {
-	return p.latest.CohortSize < r.config.GetCohortSize() && p.estimateSelectedCount(r) >= p.latest.CohortSize
+	return r.info.GetQuery() == nil && p.latest.CohortSize < r.config.GetCohortSize() && p.estimateSelectedCount(r) >= p.latest.CohortSize
 }
 
 func (r *round) hasSelected(mandate uint32) bool {

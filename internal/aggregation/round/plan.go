@@ -134,7 +134,8 @@ func (a *Aggregator) computePlan(p *studyPlan, timeMs int64) rotation.Plan {
 		CohortSize: cohortSize, FullCohortSize: cohortSize, FirstOverbooking: p.allocation.FirstOverbooking,
 		HasSecretCounts: p.hasSecretCounts,
 	}
-	if p.allocation.Capacity < p.demand.DeviceCount {
+	// The capacity is an estimate from earlier rounds, and a query cannot make up for the patients whom it omits.
+	if isQuery := cmp.Or(p.study.GetPendingQuery(), p.study.GetInitialQuery()) != nil; !isQuery && p.allocation.Capacity < p.demand.DeviceCount {
 		limits.CohortSize = uint32(p.allocation.Capacity)
 	}
 	return rotation.ComputePlan(previous, schedule.GetOutcome(p.study.GetLastRound()), patients, limits)

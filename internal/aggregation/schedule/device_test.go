@@ -48,7 +48,7 @@ func (e *exchange) isOnline(patient uint32) bool {
 func (e *exchange) isOnlineInRound(patient, round uint32) bool {
 	id := getDeviceID(patient)
 	binary.BigEndian.PutUint32(id[:], round)
-	return int(patient) >= e.offlineCount && e.key.ComputeDraw(id).Server < e.availability
+	return int(patient) >= e.offlineCount && (!e.hasOnlyPollers || int(patient) < e.pollerCount) && e.key.ComputeDraw(id).Server < e.availability
 }
 
 func (e *exchange) countOnlineDevices() (onlineCount int) {

@@ -23,15 +23,13 @@ const (
 	engageCount, severeEngageCount = 3, 2
 	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion.
 	// Without congestion it is increaseRate, plus increaseGain*t after probeDelay plus t seconds at the limit.
-	// The limit then stays within a tenth of a constant capacity, and grows eightfold within 15 s.
+	// The limit then stays within a tenth of a constant capacity, and triples within 15 s.
 	decreaseRate, decreaseGain = 0.06, 0.15
 	increaseRate, increaseGain = 0.025, 0.06
 	probeDelay                 = 5 * time.Second
 	// A long congestion lowers the limit too far. It returns at recoveryRate to recoveryFraction of its earlier value.
 	recoveryRate, recoveryFraction = 0.15, 0.6
 	onsetDecay                     = 0.9
-	// After probeDelay, a limit above releaseFactor times that earlier value shows more capacity, and also rises at releaseRate.
-	releaseFactor, releaseRate = 1.15, 0.7
 	// drainFraction of the limit applies during congestion, which empties the queue without lowering the limit as much.
 	drainFraction = 0.8
 	// A queue above severeDelay stops downloads. A full one would make the view stale, and every refused upload would be sent again.
@@ -132,7 +130,7 @@ type linkControl struct {
 	onsetRate float64
 	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
-	// probeTime is the time at the limit since the recovery from the last congestion. Up to probeDelay, idle time counts too.
+	// probeTime is the time at the limit since the recovery from the last congestion.
 	probeTime time.Duration
 }
 
@@ -145,8 +143,7 @@ func (l *linkControl) addSample(sample Sample, counts trafficCounts) {
 	otherRate := float64(receivedBytes+int64(handshakeCount*handshakeBytes+counts.checkInCount*replyBytes)) / seconds
 	l.requestRate += (max(otherRate-float64(handshakeCount*connectionBytes)/seconds, 0) - l.requestRate) / 2
 	l.otherRate += (otherRate - l.otherRate) / 2
-	sampleRate := float64(counts.downloadBytes)/seconds + otherRate
-	l.usedRate += (sampleRate - l.usedRate) / 2
+	l.usedRate += (float64(counts.downloadBytes)/seconds + otherRate - l.usedRate) / 2
 	l.meanRate += (l.usedRate - l.meanRate) * min(seconds/meanTime.Seconds(), 1)
 	if l.congestedTime += sample.Interval; l.congestedCount == 0 {
 		l.congestedTime = 0
@@ -167,7 +164,7 @@ func (l *linkControl) addSample(sample Sample, counts trafficCounts) {
 	switch l.limit.recordSlack(sample.Interval); {
 	case l.limit.Unsaturated > episodeGap:
 		l.rate = 0
-	case l.rate > 0 && (l.usedRate > 0.9*l.rate || l.probeTime >= probeDelay && sampleRate > 0.9*l.rate):
+	case l.rate > 0 && l.usedRate > 0.9*l.rate:
 		// The limit itself prevents congestion, so the time at the limit counts as saturated.
 		l.limit.Saturated += sample.Interval
 		l.rate *= math.Exp((increaseRate + increaseGain*max(l.probeTime-probeDelay, 0).Seconds()) * seconds)
@@ -176,11 +173,6 @@ func (l *linkControl) addSample(sample Sample, counts trafficCounts) {
 		} else {
 			l.probeTime += sample.Interval
 		}
-		if l.probeTime >= probeDelay && l.rate > l.onsetRate*releaseFactor {
-			l.rate *= math.Exp(releaseRate * seconds)
-		}
-	case l.probeTime < probeDelay && l.usedRate < l.rate/2:
-		l.probeTime += sample.Interval // The time between two rounds' windows must not postpone the probe.
 	}
 	if l.limit.Rate > 0 {
 		l.limit.Rate = max(l.limit.Rate, l.meanRate)

@@ -131,6 +131,15 @@ func (m *Meter) HasLinkCapacity(nowMs int64) bool {
 	return m.link.hasTokens(nowMs, maxDebtTime) && m.yield.hasTokens(nowMs, maxDebtTime)
 }
 
+// ReleaseStaleLinkLimit ends the link's limit if there was no congestion for probeDelay. The next congestion starts a new one.
+func (m *Meter) ReleaseStaleLinkLimit() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.link.limit.Unsaturated >= probeDelay {
+		m.link.rate = 0
+	}
+}
+
 // IsLinkLimited reports whether the link has a limit, and the CPU has none.
 func (m *Meter) IsLinkLimited() bool {
 	m.mu.Lock()

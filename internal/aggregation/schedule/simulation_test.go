@@ -104,6 +104,8 @@ type exchange struct {
 	rounds []roundResult
 	// The first offlineCount devices are offline in every round.
 	offlineCount int
+	// With hasOnlyPollers, all devices that do not poll are offline.
+	hasOnlyPollers bool
 }
 
 func runScenario(s scenario, seed uint64) *exchange {

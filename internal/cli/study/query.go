@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	queryPollInterval = 200 * time.Millisecond
-	queryHelp         = `
+	queryPollInterval    = 200 * time.Millisecond
+	capacityPollInterval = time.Second
+	queryHelp            = `
 It is the study's next round, which opens even if the study is paused or at its version limit.
 Like any round, it publishes a version, pays its contributors, and costs each of them one
 contribution of the privacy budget. After an interruption, 'study results' shows the result.`
@@ -141,6 +142,8 @@ func runQuery(
 
 func waitForQuery(ctx context.Context, cmd *cobra.Command, exchange *client.Client, studyName string, position uint64) error {
 	var reportedStartTimeMs int64
+	var capacityCheckTime time.Time
+	isOverloadReported := false
 	for {
 		described, err := exchange.DescribeStudy(ctx, studyName)
 		study := described.GetStudy()
@@ -155,10 +158,25 @@ func waitForQuery(ctx context.Context, cmd *cobra.Command, exchange *client.Clie
 			reportedStartTimeMs = startTimeMs
 			cmd.PrintErrf("No round opens before %s. 'study resume %s' opens one now.\n", command.FormatTime(startTimeMs), studyName)
 		}
+		if !isOverloadReported && study.GetLastRound().GetQuery().GetPosition() == position && time.Since(capacityCheckTime) >= capacityPollInterval {
+			isOverloadReported, capacityCheckTime = reportOverload(ctx, cmd, exchange, study.GetId()), time.Now()
+		}
 		if err := timeutil.Sleep(ctx, queryPollInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// reportOverload prints a warning if the aggregators lack capacity for the study's cohort, and reports whether it did.
+// A failed read must not end the wait for the query's result.
+func reportOverload(ctx context.Context, cmd *cobra.Command, exchange *client.Client, studyID uint32) bool {
+	progress, err := exchange.GetRoundProgress(ctx, studyID)
+	if err != nil || progress.GetCohortCapacity() == 0 {
+		return false
+	}
+	cmd.PrintErrf("Warning: the aggregators are overloaded, so this query may cover only about %d devices. The cohort size is %d.\n",
+		progress.GetCohortCapacity(), progress.GetStudy().GetConfig().GetCohortSize())
+	return true
 }
 
 // parseRange parses MIN:MAX.

@@ -28,10 +28,15 @@ func (h *Histogram) AddPatient(turnCount uint32, wasSelected bool) {
 	}
 }
 
-// findAnchor returns the score above minTurnCount that topCount patients exceed, or the lowest score if there are fewer.
-// It ignores the patients without a turn above minTurnCount, who may never come: ineligible signers, and patients whose devices have left.
+// findAnchor is findScore without the patients who have no turn above minTurnCount.
+// They may never come: ineligible signers, and patients whose devices have left.
 func (h *Histogram) findAnchor(topCount int64) Turns {
-	remainingCount, index := min(topCount, cmp.Or(h.coveredCount-h.buckets[0].patientCount, h.coveredCount)), len(h.buckets)-1
+	return h.findScore(min(topCount, cmp.Or(h.coveredCount-h.buckets[0].patientCount, h.coveredCount)))
+}
+
+// findScore returns the score above minTurnCount that topCount patients exceed, or the lowest score if there are fewer.
+func (h *Histogram) findScore(topCount int64) Turns {
+	remainingCount, index := min(topCount, h.coveredCount), len(h.buckets)-1
 	for ; remainingCount > h.buckets[index].patientCount; index-- {
 		remainingCount -= h.buckets[index].patientCount
 	}

@@ -124,6 +124,9 @@ func ComputePlan(previous Plan, outcome Outcome, patients *Histogram, limits Lim
 	}
 	if patients.coveredCount > 0 {
 		threshold := patients.findActiveThreshold(int64(plan.CohortSize), previous.lacksInvitedPatients(outcome), plan.VacancyRoundCount >= maxVacancyRoundCount)
+		// At least as many patients are active as came to the previous round. Otherwise, the level would follow
+		// devices that fill each round before the first appointment, and the refused patients would stay inactive.
+		threshold = min(threshold, patients.findScore(int64(outcome.SelectedCount+outcome.SurplusCount)))
 		plan.Level, plan.Rate = patients.computeLevel(int64(plan.CohortSize), threshold, previous.Level)
 	}
 	if limits.HasSecretCounts {
