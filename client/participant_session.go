@@ -41,7 +41,7 @@ type participantSession[F any] struct {
 	session *Session
 	store   sessionStore
 	wakeup  chan struct{}
-	// tasks are the turns in progress and the sender of revocations.
+	// tasks are the turns, reads and reports in progress. taskCount also includes revocationTask.
 	tasks, revocationTask       sync.WaitGroup
 	taskCount, runningReadCount atomic.Int32
 	isRevoking, isUnsaved       atomic.Bool
@@ -49,6 +49,11 @@ type participantSession[F any] struct {
 	// hasOutcome ends the check-ins of untilOutcome.
 	hasOutcome             atomic.Bool
 	saveMutex, reportMutex sync.Mutex
+
+	// revocationMutex guards revocationTime, the earliest time of the next resend, and areResendsStopped.
+	revocationMutex   sync.Mutex
+	revocationTime    time.Time
+	areResendsStopped bool
 
 	// mutex guards memberships and the Participant's studies.
 	mutex       sync.Mutex
@@ -70,11 +75,12 @@ func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOut
 	defer s.cancel(nil)
 	s.openSession()
 	defer s.session.Close()
-	if p.Patient.store != nil {
+	if p.Patient.store != nil || s.resendsRevocations() {
 		go s.pollState()
 	}
 	err = s.runLoop()
 	s.tasks.Wait()
+	s.stopResends()
 	if mode == untilDeadline && errors.Is(ctx.Err(), context.DeadlineExceeded) && errors.Is(err, context.Cause(ctx)) {
 		err = nil
 	}
@@ -95,9 +101,10 @@ func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOut
 }
 
 // pollState ends the turns of a mandate that another process has revoked, and wakes the loop.
+// It also resends revocations, because check-ins and the app's code block the loop, and a turn can outlast it.
 func (s *participantSession[F]) pollState() {
 	for timeutil.Sleep(s.ctx, statePollInterval) == nil {
-		s.store.patient.GetState()
+		s.startDueRevocations(s.store.patient.GetState())
 	}
 }
 
@@ -150,7 +157,6 @@ func (s *participantSession[F]) openSession() {
 }
 
 func (s *participantSession[F]) runLoop() error {
-	var revocationTime time.Time
 	for isFirstPass := true; s.ctx.Err() == nil; isFirstPass = false {
 		// A task that ends after this line also wakes the loop.
 		isIdle, isReading := s.taskCount.Load() == 0, s.runningReadCount.Load() > 0
@@ -159,12 +165,8 @@ func (s *participantSession[F]) runLoop() error {
 			s.finishRevocations()
 			return err
 		}
-		now := time.Now()
-		// A revocation of this process is sent by its caller first.
-		if !state.IsRevocationPending(protocol.AllStudies) || s.Patient.revocationCallCount.Load() > 0 {
-			revocationTime = now
-		} else if !now.Before(revocationTime) && s.startRevocations() {
-			revocationTime, isIdle = now.Add(localRetryInterval), false
+		if s.startDueRevocations(state) {
+			isIdle = false
 		}
 		if s.hasOutcome.Load() {
 			return nil
@@ -210,13 +212,38 @@ func (s *participantSession[F]) runLoop() error {
 	return context.Cause(s.ctx)
 }
 
-func (s *participantSession[F]) startTask(run func()) {
+func (s *participantSession[F]) startTask(run func()) { s.startGroupTask(&s.tasks, run) }
+
+func (s *participantSession[F]) startGroupTask(group *sync.WaitGroup, run func()) {
 	s.taskCount.Add(1)
-	s.tasks.Go(func() {
+	group.Go(func() {
 		defer s.HandleScheduleChange()
 		defer s.taskCount.Add(-1)
 		run()
 	})
+}
+
+// startDueRevocations reports whether a resend is in progress.
+func (s *participantSession[F]) startDueRevocations(state PatientState) bool {
+	s.revocationMutex.Lock()
+	defer s.revocationMutex.Unlock()
+	now := time.Now()
+	// A revocation of this process is sent by its caller first.
+	if !state.IsRevocationPending(protocol.AllStudies) || s.store.patient.revocationCallCount.Load() > 0 {
+		s.revocationTime = now
+	} else if !s.areResendsStopped && !now.Before(s.revocationTime) && s.startRevocations() {
+		s.revocationTime = now.Add(localRetryInterval)
+		return true
+	}
+	return s.isRevoking.Load()
+}
+
+// stopResends disables startDueRevocations, and waits for the resend in progress.
+func (s *participantSession[F]) stopResends() {
+	s.revocationMutex.Lock()
+	s.areResendsStopped = true
+	s.revocationMutex.Unlock()
+	s.revocationTask.Wait()
 }
 
 // startRevocations leaves isRevoking set if the session ends before the ledger answers.
@@ -224,9 +251,7 @@ func (s *participantSession[F]) startRevocations() (isStarted bool) {
 	if !s.resendsRevocations() || s.isRevoking.Swap(true) {
 		return false
 	}
-	s.revocationTask.Add(1)
-	s.startTask(func() {
-		defer s.revocationTask.Done()
+	s.startGroupTask(&s.revocationTask, func() {
 		err := s.Patient.ResendRevocations(s.ctx)
 		s.isRevoking.Store(s.ctx.Err() != nil && errors.As(err, new(*UnavailableError)))
 		s.reportError(err)
@@ -239,7 +264,7 @@ func (s *participantSession[F]) startRevocations() (isStarted bool) {
 // With untilCanceled, it repeats until none is pending.
 func (s *participantSession[F]) finishRevocations() {
 	for delay := time.Duration(0); ; delay = localRetryInterval {
-		s.revocationTask.Wait()
+		s.stopResends()
 		if !s.Patient.GetState().IsRevocationPending(protocol.AllStudies) || delay > 0 && s.mode != untilCanceled || timeutil.Sleep(s.ctx, delay) != nil {
 			return
 		}

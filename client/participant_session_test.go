@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,6 +210,42 @@ func TestBudgetIsStoredBeforeTrainingAndAnotherProcessCanRevoke(t *testing.T) {
 	})
 	require.Equal(t, newPrivateTerms().Privacy.Charge, spent)
 	p.mock.runLocked(func() { require.Empty(t, p.mock.uploads) })
+}
+
+func TestBlockingCallDelaysNoPendingRevocation(t *testing.T) {
+	t.Parallel()
+	for _, call := range []string{"check-in", "ReadField", "Trainer of Participate"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			p := newTestPhone(t)
+			p.joinStudy(1)
+			p.joinStudy(2)
+			linked, participant := p.startProcess(trainConstant)
+			mustSucceed(linked.SyncMandates(t.Context()))
+			var isSent atomic.Bool
+			blockUntilSent := sync.OnceFunc(func() {
+				p.revokeOffline(2)
+				isSent.Store(assert.Eventually(t, func() bool {
+					return !linked.Patient.GetState().IsRevocationPending(protocol.AllStudies)
+				}, 20*time.Second, 10*time.Millisecond))
+			})
+			participant.AllStudies, participant.Study = false, 1
+			switch call {
+			case "check-in":
+				participant.CallOptions = []client.CallOption{client.Observe(func(client.Attempt) { blockUntilSent() })}
+			case "ReadField":
+				participant.ReadField = func(string) (string, error) { blockUntilSent(); return "", nil }
+			default:
+				participant.Trainer = client.TrainerFunc[string](func(ctx context.Context, task *client.TrainingTask[string]) (client.Update, error) {
+					blockUntilSent()
+					return trainConstant(ctx, task)
+				})
+			}
+			_, err := participant.Participate(t.Context())
+			require.True(t, isSent.Load())
+			require.NoError(t, err)
+		})
+	}
 }
 
 func TestRevocationIsSentAlthoughItCannotBeStored(t *testing.T) {

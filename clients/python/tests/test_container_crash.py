@@ -89,6 +89,25 @@ def test_zeros_are_kept_until_an_aggregator_answers(cluster, identity_file, open
     assert not list_zero_files(identity_file)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hung-upload-blocks-other-studies.md")
+def test_known_bug_hung_zeros_block_no_other_study(cluster, patient, identity_file, open_study, study, monkeypatch):
+    crash_device(cluster, identity_file, open_study)
+    patient.grant_consent(study)
+    stop_event, wait_results = threading.Event(), []
+
+    def fit(parameters, _):
+        stop_event.set()
+        return parameters, 1, {}
+
+    def block_until_fit(*_):
+        wait_results.append(stop_event.wait(3))
+        stop_event.set()
+
+    monkeypatch.setattr("fedfence.watchdog._send_zeros", block_until_fit)
+    build_participant(patient, study, fit).run_rounds(stop_event=stop_event)
+    assert wait_results == [True]
+
+
 def test_zeros_of_a_running_turn_are_not_sent(patient, identity_file, open_study, request_log):
     def fit(parameters, _):
         upload_orphaned_zeros(patient, Device(patient.client, patient.device_key), lambda: None)

@@ -356,6 +356,27 @@ def test_running_fit_blocks_no_pending_revocation(cluster, study, patient):
     assert list_states(patient) == ["active", "revoked"]
 
 
+@pytest.mark.parametrize(
+    "target", ["session_loop.upload_orphaned_zeros", "session.Session.send_check_in", "session.Session.send_upload"]
+)
+def test_hung_request_blocks_no_pending_revocation(cluster, study, patient, monkeypatch, target):
+    other = cluster.create_study({"weights": [0.0]}, paused=True)
+    stop_event = threading.Event()
+
+    def block_until_sent(*_, **__):
+        stop_event.set()
+        with expect_lost_message(offline_client := cluster.build_client(), is_delivered=False):
+            Patient(offline_client, patient.path).revoke_consent(other)
+        wait_until(lambda: not patient.has_pending_revocations())
+
+    for granted in study, other:
+        patient.grant_consent(granted)
+    monkeypatch.setattr(f"fedfence.{target}", block_until_sent)
+    ParticipantGroup(patient, [build_participant(patient, study)]).run_rounds(stop_event=stop_event)
+    assert not patient.has_pending_revocations()
+    assert list_states(patient) == ["active", "revoked"]
+
+
 @pytest.mark.parametrize("wall_seconds", [600, 2**32])
 def test_wrong_wall_clock_blocks_no_revocation(cluster, study, patient, monkeypatch, wall_seconds):
     """It cannot replace the clock of OpenSSL, which therefore must not read one."""

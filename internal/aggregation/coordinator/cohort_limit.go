@@ -24,7 +24,7 @@ const (
 	maxLimitAge = 8
 	// maxIdleDurationCount is the number of round durations that a limit outlasts without a training round.
 	maxIdleDurationCount = 3
-	// probeRoundInterval consecutive limited rounds without overload are followed by a probe with the full cohort.
+	// probeRoundInterval limited rounds after a probe, the first round without overload starts another.
 	probeRoundInterval = 16
 )
 
@@ -52,6 +52,8 @@ type cohortLimit struct {
 	probeArrivalFraction float64
 	// probeAcceptedCount is the acceptedCount of the round before the last probe.
 	probeAcceptedCount uint32
+	// limitedRoundCount counts the rounds since the last probe, whatever their outcome.
+	limitedRoundCount int
 	// successCount counts the rounds since the last overload or probe.
 	successCount int
 	// failureCount counts the consecutive overloaded rounds that failed without a limit, or with the smallest one.
@@ -83,6 +85,9 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 	isOverloaded := 5*outcome.unfinishedCount >= max(outcome.selectedCount, 1) && (hasFailed && (hasLostMost || isLate) || hasLostMost && (isLate || l.isProbing))
 	selectedCount, smallestSize := float64(outcome.selectedCount), float64(getSmallestCohortSize(config))
 	next := cohortLimit{size: l.size, probeArrivalFraction: l.probeArrivalFraction, probeAcceptedCount: l.probeAcceptedCount, backoffExponent: l.backoffExponent}
+	if !l.isProbing {
+		next.limitedRoundCount = l.limitedRoundCount + 1
+	}
 	switch {
 	case l.size == 0 && (!isOverloaded || !hasFailed || selectedCount <= smallestSize || outcome.unfinishedCount < minUnfinishedCount):
 	case l.size == 0 && l.failureCount+1 < 1<<l.backoffExponent:
@@ -99,7 +104,7 @@ func (l cohortLimit) applyOutcome(config *fedfencev1.RoundConfig, outcome roundO
 		next.successCount = l.successCount + 1
 		// The loss of the latest updates also lowers the median.
 		isFaster := outcome.medianArrivalFraction < l.probeArrivalFraction && outcome.acceptedCount >= l.probeAcceptedCount
-		if l.probeArrivalFraction == 0 || isFaster || next.successCount == probeRoundInterval {
+		if l.probeArrivalFraction == 0 || isFaster || next.limitedRoundCount >= probeRoundInterval {
 			next.isProbing, next.probeArrivalFraction, next.probeAcceptedCount = true, outcome.medianArrivalFraction, outcome.acceptedCount
 		}
 	case hasFailed && selectedCount <= smallestSize:

@@ -206,3 +206,19 @@ func TestEarlierMedianOfFewerUpdatesStartsNoProbe(t *testing.T) {
 	require.False(t, limit.isProbing)
 	require.True(t, limit.applyOutcome(config, roundOutcome{selectedCount: 44, acceptedCount: 44, medianArrivalFraction: 0.8}).isProbing)
 }
+
+func TestRepeatedOutagesDoNotPostponeTheProbe(t *testing.T) {
+	e := newLinkEnvironment(t, 1)
+	e.trainingTenthCount = 8
+	var cohortSizes []int
+	// The outages of rounds 3 and 5 fail the first probe, and reduce the limit.
+	for round := 1; round <= 4+probeRoundInterval+1; round++ {
+		if e.linkCapacity = 100 * linkCohortSize; round == 1 || round == 3 || round%7 == 5 {
+			e.linkCapacity = 1
+		}
+		sizes, _ := e.runRounds(1)
+		cohortSizes = append(cohortSizes, sizes...)
+	}
+	require.Less(t, cohortSizes[3], linkCohortSize)
+	require.Equal(t, linkCohortSize, cohortSizes[len(cohortSizes)-1], "cohortSizes %v", cohortSizes)
+}

@@ -108,6 +108,8 @@ class SessionLoop:
         self._is_closed = self._is_single_round = False
         self._outcome: Outcome | None = None
         self._turns: dict[Future[Contribution], _Turn] = {}
+        # It serializes _resend_revocations, which alone writes the next two attributes.
+        self._revocation_mutex = threading.Lock()
         self._revocation: Future[Any] | None = None
         self._revocation_time = -math.inf
         # When to send the zeros of a crashed turn again. It is infinite if there are none.
@@ -179,15 +181,14 @@ class SessionLoop:
 
     def _run_until(self, end_time: float, *, ends_when_idle: bool = False) -> None:
         try:
-            with suppress(_StopError):
-                # The upload's retries must not delay a pending revocation.
-                self._resend_revocations()
-                self._send_orphaned_zeros()
-                while self._outcome is None and self._run_step(end_time, ends_when_idle):
-                    self._check_stop()
-            # The read ends at `end_time` or after the stop event. After an error, it stays due for the next session.
-            if self._background_read and not self._background_read.exception():
-                self._read_due_mandates(end_time)
+            with self._resend_revocations_in_background():
+                with suppress(_StopError):
+                    self._send_orphaned_zeros()
+                    while self._outcome is None and self._run_step(end_time, ends_when_idle):
+                        self._check_stop()
+                # The read ends at `end_time` or after the stop event. After an error, it is due in the next session.
+                if self._background_read and not self._background_read.exception():
+                    self._read_due_mandates(end_time)
             self._check_replaced_key()
         except Exception as error:
             # The program may exit after an error, and each later session may end with the same.
@@ -215,7 +216,8 @@ class SessionLoop:
 
     def _check_replaced_key(self) -> None:
         """The app must tell the patient, and no later session has this error."""
-        error = self._revocation.exception() if self._revocation and self._revocation.done() else None
+        revocation = self._revocation
+        error = revocation.exception() if revocation and revocation.done() else None
         if isinstance(error, DeviceKeyReplacedError):
             raise error
 
@@ -295,27 +297,30 @@ class SessionLoop:
             )
 
     def _resend_revocations(self) -> None:
-        now = time.monotonic()
-        if self._revocation and self._revocation.done():
-            if isinstance(error := self._revocation.exception(), DeviceKeyReplacedError):
-                # _check_replaced_key raises it on the session's thread.
-                return
-            if error:
-                _logger.warning("revocation has no receipt: %s", error)
-            is_refused = error and not isinstance(error, UnavailableError)
-            self._revocation, self._revocation_time = None, now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
-        elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
-            self._revocation = start_thread(self._patient.resend_revocations)
+        with self._revocation_mutex:
+            now = time.monotonic()
+            if self._revocation and self._revocation.done():
+                if isinstance(error := self._revocation.exception(), DeviceKeyReplacedError):
+                    # _check_replaced_key raises it on the session's thread.
+                    return
+                if error:
+                    _logger.warning("revocation has no receipt: %s", error)
+                is_refused = error and not isinstance(error, UnavailableError)
+                self._revocation = None
+                self._revocation_time = now + (_LOCAL_RETRY_SECONDS if is_refused else POLL_SECONDS)
+            elif not self._revocation and now >= self._revocation_time and self._patient.needs_resend():
+                self._revocation = start_thread(self._patient.resend_revocations)
 
     @contextmanager
     def _resend_revocations_in_background(self) -> Iterator[None]:
-        """The turn of a single participant occupies the loop's thread, for as long as the app's code runs."""
+        """Check-ins, uploads and the app's code block the loop's thread, and must not delay a pending revocation."""
         has_ended = threading.Event()
 
         def poll_revocations() -> None:
             while not has_ended.wait(POLL_SECONDS):
                 self._resend_revocations()
 
+        self._resend_revocations()
         poller = start_thread(poll_revocations)
         try:
             yield
@@ -473,8 +478,7 @@ class SessionLoop:
         if self._is_group:
             self._turns[start_thread(compute_contribution)] = turn
         else:
-            with self._resend_revocations_in_background():
-                self._finish_turn(turn, compute_contribution)
+            self._finish_turn(turn, compute_contribution)
 
     def _finish_turn(self, turn: _Turn, get_contribution: Callable[[], Contribution]) -> None:
         study_id, selection, contribution = turn.mandate.grant.study_id, turn.selection, None
