@@ -7,7 +7,7 @@
 - **Fix:** A standardized step above 0.1 needs another round. If the small decrement then falls only by a constant factor, the fit is separated: the diverging coefficients get a dash, and a note says why.
   Changing contributors keep the decrement up. There, a coefficient is separated if a long step remains and its sandwich variance is below a fifth of the model's.
   With privacy, see [strong categories](strong-category-narrows-private-interval.md).
-  A category that diverges together with its reference has no long step, so in a separated fit a sandwich variance below half the model's gives a dash too.
+  A category that diverges together with its reference has no long step, so in a separated fit [a large variance with small residuals](finite-coefficient-gets-dash.md) gives a dash too.
   [Measured](shortened-step-converges.md) with dropout: 0 of 136 separated tables converged with a finite interval.
 - **Test:** `TestSeparatedFitHasNoFiniteIntervalAtADropoutOf30Percent`, `TestCategoryThatDivergesWithItsReferenceHasNoEstimate`, `TestSeparatedCoefficientsHaveNoEstimate` and `TestSeparationIsFoundIfTheContributorsDifferBetweenRounds`.
 - **Cost:** A fit with a wide standard error can take one more round.

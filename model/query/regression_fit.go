@@ -66,6 +66,8 @@ type newtonStep struct {
 	slopeNorm float64
 	// clusterCount is the number of devices with a complete record. It is 0 under a RecordLimit.
 	clusterCount, previousDecrement float64
+	// maxStep is maxExactStep or maxExactHazardStep.
+	maxStep float64
 	// hasSameRecords is set if the records are known to be those of the previous round.
 	isLinear, hasSameRecords bool
 	// inputs has an element for each slope if the sums have noise, unless that hides totalInformation.
@@ -77,6 +79,8 @@ const (
 	maxExactDecrement = 0.01
 	// maxExactStep bounds each coefficient's last step, times its leverage. Under separation, only the decrement vanishes.
 	maxExactStep = 0.1
+	// maxExactHazardStep replaces it in FamilyHazard. Toward only events, a step is 1 over the cumulative hazard, which is about 10 at maxExactDecrement.
+	maxExactHazardStep = 0.02
 	// remainderFactor is that of the second order in a Taylor series. maxRemainder bounds that term, in standard errors.
 	remainderFactor, maxRemainder = 0.5, 0.5
 )
@@ -87,6 +91,10 @@ func (r *Regression) solveSums(recordCount noisySum, sums []noisySum) *newtonSte
 		score: make([]float64, size), step: make([]float64, size), inverse: mat.NewSymDense(size, nil), unresolved: mat.NewSymDense(size, nil),
 		scoreVariance: sums[0].scaleSum(1 / r.ScoreGain).variance, informationVariance: sums[0].scaleSum(1 / r.InformationGain).variance,
 		designEffect: r.computeDesignEffect(), interceptCount: interceptCount, previousDecrement: r.PreviousDecrement, isLinear: r.isLinear(),
+		maxStep: maxExactStep,
+	}
+	if r.FollowUp != nil {
+		s.maxStep = maxExactHazardStep
 	}
 	readValue := func(gain float64) (value float64) {
 		value, sums = sums[0].value/gain, sums[1:]
@@ -179,32 +187,59 @@ func (s *newtonStep) selectCoefficient(index int) *mat.VecDense {
 	return contrast
 }
 
-// computeLongStep returns the change of contrast that corresponds to maxExactStep.
-func (s *newtonStep) computeLongStep(contrast *mat.VecDense) float64 {
-	return maxExactStep * floats.Norm(floats.DivTo(make([]float64, len(s.step)), contrast.RawVector().Data, s.leverages), 2)
+// computeUnitStep returns the change of contrast that corresponds to a step of 1, times the leverage.
+func (s *newtonStep) computeUnitStep(contrast *mat.VecDense) float64 {
+	return floats.Norm(floats.DivTo(make([]float64, len(s.step)), contrast.RawVector().Data, s.leverages), 2)
+}
+
+func (s *newtonStep) hasLongStepAlong(contrast *mat.VecDense) bool {
+	return math.Abs(floats.Dot(contrast.RawVector().Data, s.step)) > s.maxStep*s.computeUnitStep(contrast)
 }
 
 // hasVanishingDecrement reports whether a long step remains although the decrement is small. Each step
 // then divides the decrement by e, where one toward a finite optimum would square it. An extreme record that approaches
 // saturation does that too, but the residuals of the other records then remain.
 func (s *newtonStep) hasVanishingDecrement() bool {
-	const minDecrementRatio, maxVarianceRatio = 0.2, 0.02
+	const minDecrementRatio = 0.2
+	// With other records, a part of the step is sampling error, whose residuals do not vanish.
+	maxVarianceRatio := 0.5
+	if s.hasSameRecords {
+		maxVarianceRatio = 0.02
+	}
 	decrement, step := floats.Dot(s.score, s.step), mat.NewVecDense(len(s.step), s.step)
 	return s.hasLongStep() && decrement <= maxExactDecrement && s.previousDecrement > 0 && decrement > minDecrementRatio*s.previousDecrement &&
-		(s.scoreProducts == nil || !s.hasSameRecords || mat.Inner(step, s.scoreProducts, step) < maxVarianceRatio*decrement)
+		(s.scoreProducts == nil || mat.Inner(step, s.scoreProducts, step) < maxVarianceRatio*decrement)
 }
 
 // hasVanishingResiduals detects separation where changing contributors keep the decrement up. Along contrast, a long step
 // remains, and the squared residuals are far below their expected value, because no record contradicts that step.
 func (s *newtonStep) hasVanishingResiduals(contrast *mat.VecDense) bool {
 	const maxVarianceRatio = 0.2
-	return s.hasStalled() && math.Abs(floats.Dot(contrast.RawVector().Data, s.step)) > s.computeLongStep(contrast) && s.hasSmallResiduals(contrast, maxVarianceRatio)
+	return s.hasStalled() && s.hasLongStepAlong(contrast) && s.hasSmallResiduals(contrast, maxVarianceRatio)
+}
+
+// isDiverging reports whether contrast has no finite estimate. It then has a long step, unless it is the difference of two
+// categories that diverge together. That has both a large variance and small residuals. A finite contrast often has one of the two.
+func (s *newtonStep) isDiverging(contrast *mat.VecDense) bool {
+	const maxVarianceRatio, maxStalledVarianceRatio = 0.2, 0.5
+	// maxChange is that of contrast in a step whose decrement is maxExactDecrement.
+	maxChange := math.Sqrt(mat.Inner(contrast, s.inverse, contrast) * maxExactDecrement)
+	if s.hasVanishingDecrement() {
+		return s.hasLongStepAlong(contrast) ||
+			maxChange > maxExactStep*s.computeUnitStep(contrast) && (!s.canMeasureResiduals() || s.hasSmallResiduals(contrast, maxVarianceRatio))
+	}
+	return s.hasVanishingResiduals(contrast) ||
+		maxChange > s.maxStep*s.computeUnitStep(contrast) && s.hasSmallResiduals(contrast, maxStalledVarianceRatio) && s.isSeparated()
+}
+
+func (s *newtonStep) canMeasureResiduals() bool {
+	const minClustersPerCoefficient = 5
+	return !s.isLinear && s.clusterCount >= minClustersPerCoefficient*float64(len(s.step))
 }
 
 // hasSmallResiduals reports whether the sandwich variance of contrast is below maxVarianceRatio times the model's.
 func (s *newtonStep) hasSmallResiduals(contrast *mat.VecDense, maxVarianceRatio float64) bool {
-	const minClustersPerCoefficient = 5
-	if s.isLinear || s.clusterCount < minClustersPerCoefficient*float64(len(s.step)) {
+	if !s.canMeasureResiduals() {
 		return false
 	}
 	var influence mat.VecDense
@@ -221,7 +256,7 @@ func (s *newtonStep) hasStalled() bool {
 }
 
 func (s *newtonStep) hasLongStep() bool {
-	return !s.isLinear && floats.Norm(floats.MulTo(make([]float64, len(s.step)), s.step, s.leverages), math.Inf(1)) > maxExactStep
+	return !s.isLinear && floats.Norm(floats.MulTo(make([]float64, len(s.step)), s.step, s.leverages), math.Inf(1)) > s.maxStep
 }
 
 // hasInexactCoefficient reports whether the step is too long for some coefficient that is not known to diverge. A few
@@ -271,11 +306,7 @@ func (s *newtonStep) computeVariance(weights []float64, clusterCount float64) fl
 	}
 	influence.MulVec(s.inverse, contrast)
 	variance := s.designEffect * s.dispersion * mat.Dot(contrast, influence)
-	// The standard error of a coefficient that diverges is at least its step over the root of the decrement.
-	diverges := s.hasVanishingDecrement() && math.Sqrt(variance*maxExactDecrement) > s.computeLongStep(contrast)
-	// A category that diverges together with its reference has no long step, but vanishing residuals.
-	const maxSeparatedVarianceRatio = 0.5
-	if diverges || s.hasVanishingResiduals(contrast) || s.hasSmallResiduals(contrast, maxSeparatedVarianceRatio) && s.isSeparated() {
+	if s.isDiverging(contrast) {
 		return math.NaN()
 	}
 	if clusterCount > 0 {

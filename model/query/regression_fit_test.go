@@ -15,10 +15,15 @@ import (
 
 // runExactFit repeats a logistic regression without privacy until it converges, for at most 12 rounds.
 // listDevices returns the records of each of a round's contributors.
-func runExactFit(t *testing.T, predictorCount int, listDevices func() [][][]float64) (fit *Fit) {
+func runExactFit(t *testing.T, predictorCount int, listDevices func() [][][]float64) *Fit {
+	return runDesignFit(t, Regression{}, predictorCount, listDevices)
+}
+
+// runDesignFit is runExactFit with the FollowUp and the RecordLimit of design.
+func runDesignFit(t *testing.T, design Regression, predictorCount int, listDevices func() [][][]float64) (fit *Fit) {
 	var metadata map[string]string
 	for round := 0; round < 12 && (fit == nil || !fit.HasConverged); round++ {
-		regression := &Regression{Outcome: eventOutcome}
+		regression := &Regression{Outcome: eventOutcome, FollowUp: design.FollowUp, RecordLimit: design.RecordLimit}
 		for i := range predictorCount {
 			regression.Predictors = append(regression.Predictors, NewVariable(Column{Name: string(rune('a' + i)), Range: Range{-3, 3}}))
 		}
