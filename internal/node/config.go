@@ -220,10 +220,7 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 	}
 	_, err = ParseHost(c.Address)
 	c.trust.revokeNodes(settings.RevokedNodes)
-	if err := errors.Join(err, ValidateSiteName(c.Site), c.useSecrets(settings)); err != nil {
-		return err
-	}
-	return c.verifyCheckpointKey(settings)
+	return errors.Join(err, ValidateSiteName(c.Site), c.useSecrets(settings))
 }
 
 // ListLedgerMembers returns the names and addresses of the cluster file's ledgers.

@@ -64,6 +64,9 @@ func (f *Flags) LoadConfig() (*Config, error) {
 	if config.Role != f.role {
 		return nil, fmt.Errorf("node directory %s has role %s, expected %s", f.nodeDirectory, config.Role, f.role)
 	}
+	if err := config.verifyCheckpointKey(); err != nil {
+		return nil, fmt.Errorf("node directory %s: %w", f.nodeDirectory, err)
+	}
 	for _, route := range f.routes {
 		address, via, _ := strings.Cut(route, "=")
 		_, addressErr := ParseHost(address)

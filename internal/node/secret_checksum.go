@@ -48,7 +48,12 @@ func verifySecretChecksum(directory string, settings *Settings) error {
 
 // verifyCheckpointKey returns an error if a ledger has a rotated secret with the checkpoint key or certificate
 // of another generation. ApplyTrust would not replace them, and no auditor would accept its checkpoints.
-func (c *Config) verifyCheckpointKey(settings *Settings) error {
+// Only a start needs it: a restore's result gets new keys.
+func (c *Config) verifyCheckpointKey() error {
+	settings, err := readSettings(c.trust.directory)
+	if err != nil {
+		return err
+	}
 	secret := c.GetSecrets()
 	if c.Role != pki.RoleLedger || secret.Generation == 0 || secret.HasCheckpointKey(settings.CheckpointSigningKey, settings.CheckpointCertificate) {
 		return nil

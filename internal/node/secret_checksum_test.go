@@ -17,6 +17,20 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+func loadConfigAtStart(t *testing.T, role pki.Role, directory string) error {
+	set := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags := node.AddFlags(set, role)
+	require.NoError(t, set.Parse([]string{"--node", directory}))
+	_, err := flags.LoadConfig()
+	return err
+}
+
+func TestLedgerRefusesADamagedInitialSecret(t *testing.T) {
+	directory := provision.GetNodePath(nodetest.NewCluster(t, 1, 1).Directory, "ledger-0")
+	damageSecret(t, directory)
+	require.ErrorContains(t, loadConfigAtStart(t, pki.RoleLedger, directory), node.ChecksumFileName)
+}
+
 func TestStartRefusesADamagedSecret(t *testing.T) {
 	directory := provision.GetNodePath(nodetest.NewCluster(t, 1, 1).Directory, "aggregator-0")
 	settings, err := node.LoadSettings(directory)
@@ -26,11 +40,7 @@ func TestStartRefusesADamagedSecret(t *testing.T) {
 		settings.Secret[0] ^= secretMask
 		settings.SecretGeneration ^= generationMask
 		require.NoError(t, jsonfile.WriteValue(filepath.Join(directory, node.SettingsFileName), settings, 0o600))
-		set := pflag.NewFlagSet("", pflag.ContinueOnError)
-		flags := node.AddFlags(set, pki.RoleAggregator)
-		require.NoError(t, set.Parse([]string{"--node", directory}))
-		_, err := flags.LoadConfig()
-		return err
+		return loadConfigAtStart(t, pki.RoleAggregator, directory)
 	}
 	requireDetection := func() {
 		require.ErrorContains(t, startWithChange(1, 0), node.ChecksumFileName)
@@ -79,12 +89,23 @@ func TestStartRefusesTheCheckpointKeyOfAnotherGeneration(t *testing.T) {
 		withPreviousCertificate.CheckpointCertificate = previous.CheckpointCertificate
 		for _, settings := range []*node.Settings{&withPreviousKey, &withPreviousCertificate} {
 			require.NoError(t, node.SaveSettings(directory, settings))
+			require.ErrorContains(t, loadConfigAtStart(t, pki.RoleLedger, directory), "does not match secret")
 			_, err := node.LoadConfig(directory)
-			require.ErrorContains(t, err, "does not match secret")
+			require.NoError(t, err, "a restore must read that directory")
 		}
 		require.NoError(t, node.SaveSettings(directory, current))
-		cluster.LoadNode(t, "ledger-0")
+		require.NoError(t, loadConfigAtStart(t, pki.RoleLedger, directory))
 	}
+}
+
+func TestKnownBugStartAcceptsACheckpointCertificateWithADamagedSignature(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 1)
+	directory := provision.GetNodePath(cluster.Directory, "ledger-0")
+	cluster.Ledgers[0].ApplyTrust(prepareLedgerRotation(t, cluster, nil))
+	settings := loadSettings(t, directory)
+	settings.CheckpointCertificate[len(settings.CheckpointCertificate)-1] ^= 1
+	require.NoError(t, node.SaveSettings(directory, settings))
+	require.NoError(t, loadConfigAtStart(t, pki.RoleLedger, directory), "if it is now refused, update secret-repair-keeps-retired-key.md")
 }
 
 func TestRotationRepairsOnlyTheSecretThatItReplaces(t *testing.T) {

@@ -7,3 +7,5 @@
 - **Fix:** A rotation overwrites a damaged secret again. A ledger refuses to start if its rotated secret does not match its checkpoint key or certificate. The repair names all four values.
 - **Test:** `TestRotationRepairsOnlyTheSecretThatItReplaces` and `TestStartRefusesTheCheckpointKeyOfAnotherGeneration`. The tester's script and both controls pass.
 - **Cost:** One key comparison at a start.
+- **Regression:** The check first applied to every reader of a node directory, so one damaged certificate failed a whole `restore`. A second tester found that. Only a start checks it now.
+- **What remains:** The check compares only the certificate's public key, because a retired authority may have signed it. With a damaged signature, that replica's receipts fail `verify` under a `cluster.json` from before the rotation: `TestKnownBugStartAcceptsACheckpointCertificateWithADamagedSignature`.
