@@ -3,6 +3,7 @@ package cells
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // spelling is a value in the forms that mayEqual compares.
@@ -23,11 +24,16 @@ func newSpelling(text string) spelling {
 }
 
 // mayEqual is false for two numbers, because codes such as 01882 and 1882 are distinct.
-func (s spelling) mayEqual(other spelling) bool {
+// Under the operator =, only the letter case or the spelling of yes or no may differ, so m and mg are distinct too.
+func (s spelling) mayEqual(other spelling, operator string) bool {
 	if s.folded == "" || other.folded == "" || s.isNumber && other.isNumber {
 		return false
 	}
-	return s.folded == other.folded || s.truth >= 0 && s.truth == other.truth ||
+	isSameAnswer := s.truth >= 0 && s.truth == other.truth
+	if operator == "=" {
+		return isSameAnswer || strings.EqualFold(NormalizeValue(s.text), NormalizeValue(other.text))
+	}
+	return isSameAnswer || s.folded == other.folded ||
 		!s.hasDigit && !other.hasDigit && (isInitial(s.folded, other.folded) || isInitial(other.folded, s.folded))
 }
 
@@ -35,12 +41,13 @@ func (s spelling) mayEqual(other spelling) bool {
 // Selecting its record would widen the signed terms, and omitting it would bias the result.
 type SpellingCheck struct {
 	reader   *Reader
+	operator string
 	matching []spelling
 }
 
 // NewSpellingCheck takes the operator and the constant of CompareCell.
 func (r *Reader) NewSpellingCheck(operator, constant string) SpellingCheck {
-	check := SpellingCheck{reader: r}
+	check := SpellingCheck{reader: r, operator: operator}
 	if r.column.Type == TypeText && operator == "=" {
 		check.matching = []spelling{newSpelling(constant)}
 	}
@@ -61,7 +68,8 @@ func (c SpellingCheck) CheckCell(cell string) error {
 	if value, _ := c.reader.ReadCell(cell); value.State == Missing { // An ambiguous number is compared as it is written.
 		return nil
 	}
-	if index := slices.IndexFunc(c.matching, newSpelling(cell).mayEqual); index >= 0 {
+	actual := newSpelling(cell)
+	if index := slices.IndexFunc(c.matching, func(value spelling) bool { return actual.mayEqual(value, c.operator) }); index >= 0 {
 		return fmt.Errorf("%.40q may be another spelling of %.40q: write it that way, or if they differ, list both as the column's values under terms.columns", cell, c.matching[index].text)
 	}
 	return nil

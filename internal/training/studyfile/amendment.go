@@ -81,7 +81,7 @@ func compareModels(actualFile, expectedFile []byte) (learningRate float64, err e
 		actualSpec.Version, actualSpec.LearningRate = expectedSpec.Version, expectedSpec.LearningRate
 		// Earlier releases did not store these.
 		actualSpec.MaxInputNorm, actualSpec.NormalizesResiduals = expectedSpec.MaxInputNorm, expectedSpec.NormalizesResiduals
-		actualSpec.CommonMissingValues, actualSpec.SampleSeparators = expectedSpec.CommonMissingValues, expectedSpec.SampleSeparators
+		actualSpec.CommonMissingValues = expectedSpec.CommonMissingValues
 		actualSpec.LabelMagnitude, actualSpec.ExactColumns = expectedSpec.LabelMagnitude, expectedSpec.ExactColumns
 		ignoreRounding(&actualSpec.Label, expectedSpec.Label)
 		for i := range min(len(actualSpec.Features), len(expectedSpec.Features)) {

@@ -164,7 +164,7 @@ func TestAmbiguousNumberNeedsExactlyOnePlausibleReading(t *testing.T) {
 	for _, c := range []struct {
 		keys, rows string
 		isRefused  bool
-	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", true}} {
+	}{{"ranges: {x: [0, 5000]}", "1,234;1", true}, {"", "6;0\n1,200;1", true}, {"ranges: {x: [0, 50]}", "6;0\n1,234;1", false}, {"", "1,200;1", false}} {
 		spec, err := buildSampleSpec(t, "x,y\n2,0\n6,1\n", c.keys)
 		require.NoError(t, err)
 		_, err = spec.LoadFile(writeFile(t, "x;y\n"+c.rows))

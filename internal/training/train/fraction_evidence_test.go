@@ -15,9 +15,10 @@ func TestSampleRangeDoesNotMakeAFractionOfANumberThatTheFileContradicts(t *testi
 		{"", "1.200;1;0\n6;1;1", "line 2"},
 		{"", "6.5;1;0\n1,200;1;1", "line 3"},
 		{"", "1,200;2.5;1", "line 2"},
-		{"", "1,200;1;1", "line 2"},
-		{"", "1,200;1;1\n2,345;1;0\nNA;1;0\n-999;1;0", "line 2"},
+		{"", "1,200;1;1", ""},
+		{"", "1,200;1;1\n2,345;1;0\nNA;1;0\n-999;1;0", ""},
 		{"", "850;1;0\n920;1;1\n1,200;1;0", "line 4"},
+		{"", "850;1;0\n920;1;1\n1,234;1;0", "line 4"},
 		{"", "1,234.5;1;0\n1,200;1;1", "line 3"},
 		{"", "1.234,5;1;0\n1,200;1;1", ""},
 		{"", "6;1;0\n1,200;1;1\n0,875;1;1", ""},
@@ -47,23 +48,37 @@ func TestIneligibleRowsContradictAFractionButNeedNoEvidence(t *testing.T) {
 	}
 }
 
-func TestPredictionRefusesAFileWithOnlyAmbiguousNumbers(t *testing.T) {
+func TestPredictionRefusesAFractionThatTheFileContradicts(t *testing.T) {
 	file, err := Definition{Architecture: "linear", SampleData: writeFile(t, "x,y\n2,0\n6,1\n"), Label: "y"}.BuildInitialModel("")
 	require.NoError(t, err)
 	predictor, err := NewPredictor(file)
 	require.NoError(t, err)
-	path, ignoreBatch := writeFile(t, "x;y\n1,200;1\n2,345;0"), func([]Prediction) error { return nil }
+	path, ignoreBatch := writeFile(t, "x;y\n1,200;1\n6;0"), func([]Prediction) error { return nil }
 	_, err = predictor.PredictFile(t.Context(), path, PredictOptions{}, ignoreBatch)
 	require.ErrorContains(t, err, `line 2: column "x": the separator in "1,200"`)
 	_, err = predictor.PredictFile(t.Context(), path, PredictOptions{DecimalSeparator: ","}, ignoreBatch)
 	require.NoError(t, err)
 }
 
-func TestSampleWithThreeDecimalsIsEvidenceForItsColumnAndSeparator(t *testing.T) {
-	spec, err := buildSampleSpec(t, "x,z,y\n0.875,2,0\n1.25,6,1\n2.125,4,0\n", "")
+func TestThreeDecimalsAreReadUnlessTheFileContradictsThem(t *testing.T) {
+	spec, err := buildSampleSpec(t, "x,z,y\n0.612,60,0\n0.975,75,1\n0.812,90,0\n", "")
 	require.NoError(t, err)
-	for rows, isRefused := range map[string]bool{"1.125;1;0\n0;1;1": false, "1,125;1;0": true, "1.125;1;0\n2;0,5;1": true, "1;1.125;0": true} {
+	for rows, isRefused := range map[string]bool{
+		"0.853;70;0": false, "1.104;70;0": false, "1.020;70;0": false, "1.125;70;0\n0;70;1\n2.375;70;0": false,
+		"1.125;70;0\n2;70,5;1": true, "1;85;0\n1;1,234;1": true,
+	} {
 		_, err = spec.LoadFile(writeFile(t, "x;z;y\n"+rows))
 		require.Equal(t, isRefused, err != nil, "%s: %v", rows, err)
 	}
+}
+
+// The file's author means 1200 and 2345.
+func TestKnownBugFileWithOnlyAmbiguousNumbersIsReadByTheSampleRange(t *testing.T) {
+	spec, err := buildSampleSpec(t, "x,z,y\n2,2,0\n6,6,1\n", "")
+	require.NoError(t, err)
+	actual, err := spec.LoadFile(writeFile(t, "x;z;y\n1,200;1;1\n2,345;1;0"))
+	require.NoError(t, err, "if the file is now refused, update sample-range-reads-thousands-as-fraction.md")
+	fractions, err := spec.LoadFile(writeFile(t, "x,z,y\n1.2,1,1\n2.345,1,0"))
+	require.NoError(t, err)
+	require.Equal(t, readFields(spec, fractions), readFields(spec, actual))
 }

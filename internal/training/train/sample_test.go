@@ -82,9 +82,7 @@ func TestAmbiguousNumbersNeedDecimalSeparator(t *testing.T) {
 func TestSampleResolvesOnlyPlausibleDecimalsOfDataFile(t *testing.T) {
 	spec, err := buildSampleSpec(t, "gravity,steps,y\n1.01,9000,0\n1.03,800,1\n", "")
 	require.NoError(t, err)
-	_, err = spec.LoadFile(writeFile(t, "gravity,steps,y\n1.020,700,0\n"))
-	require.ErrorContains(t, err, `the separator in "1.020"`)
-	table, err := spec.LoadFile(writeFile(t, "gravity,steps,y\n1.020,700.5,0\n"))
+	table, err := spec.LoadFile(writeFile(t, "gravity,steps,y\n1.020,700,0\n"))
 	require.NoError(t, err)
 	require.Equal(t, FieldValues{"gravity": {1.02}}, table.ReadField("gravity"))
 	_, err = spec.LoadFile(writeFile(t, "gravity,steps,y\n1,12.000,0\n"))

@@ -188,16 +188,7 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (decimalSe
 	numeric := slices.DeleteFunc(columns, func(v *distinctValues) bool {
 		return spec.implyDeclaration(Column{Name: v.column}).Type != cells.TypeNumber
 	})
-	decimalSeparator = cmp.Or(d.DecimalSeparator, findSampleSeparator(numeric))
-	for _, column := range numeric {
-		if column.numbers.hasAmbiguousCell && d.DecimalSeparator == "" && decimalSeparator != "" {
-			if spec.SampleSeparators == nil {
-				spec.SampleSeparators = map[string]string{}
-			}
-			spec.SampleSeparators[column.column] = decimalSeparator
-		}
-	}
-	return decimalSeparator, nil
+	return cmp.Or(d.DecimalSeparator, findSampleSeparator(numeric)), nil
 }
 
 // resolveDeclarations sets the missing values, the categories and the ranges that the study file lists.

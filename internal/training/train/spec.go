@@ -87,8 +87,6 @@ type Spec struct {
 	CommonMissingValues []string `json:"common_missing_values,omitempty"`
 	// DecimalSeparator is "." or ",". If it is empty, a number must have only one plausible reading.
 	DecimalSeparator string `json:"decimal_separator,omitempty"`
-	// SampleSeparators has the decimal separator of each column whose sample has fractions such as 1.125.
-	SampleSeparators map[string]string `json:"sample_separators,omitempty"`
 
 	// declarations are those of WithDeclarations, sorted by name.
 	declarations []cells.Column

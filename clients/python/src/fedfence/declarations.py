@@ -132,7 +132,7 @@ class Declaration:
         if not matching or self.read_cell(cell, decimal_separator)[0] == "missing":
             return
         spelling = _Spelling.parse_text(str(convert_cell(cell)))
-        if value := next((value for value in matching if spelling.may_equal(value)), None):
+        if value := next((value for value in matching if spelling.may_equal(value, comparison)), None):
             raise InvalidDataError(
                 f"a cell may be another spelling of {value.text!r}: write it that way, "
                 "or if they differ, list both as the column's values under terms.columns"
@@ -235,11 +235,17 @@ class _Spelling:
         truth = next((index for index, answers in enumerate(_ANSWERS) if folded in answers or number == index), None)
         return cls(text, folded, number is not None, has_digit(text), truth)
 
-    def may_equal(self, other: "_Spelling") -> bool:
-        """Return False for two numbers, because codes such as 01882 and 1882 are distinct."""
+    def may_equal(self, other: "_Spelling", comparison: str) -> bool:
+        """Return False for two numbers, because codes such as 01882 and 1882 are distinct.
+
+        Under "=", only the letter case or the spelling of yes or no may differ, so m and mg are distinct too.
+        """
         if not self.folded or not other.folded or (self.is_number and other.is_number):
             return False
-        if self.folded == other.folded or (self.truth is not None and self.truth == other.truth):
+        is_same_answer = self.truth is not None and self.truth == other.truth
+        if comparison == "=":
+            return is_same_answer or normalize_value(self.text).lower() == normalize_value(other.text).lower()
+        if is_same_answer or self.folded == other.folded:
             return True
         return not self.has_digit and not other.has_digit and _is_initial(self.folded, other.folded)
 

@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugLabelAmongNamesIsInvited(t *testing.T) {
-	list, err := ReadList(writeFile(t, "name\nVũ Lan\nKhoa Nhi\nLê An\n"), "name")
+func TestKnownBugLabelBetweenCodesIsInvited(t *testing.T) {
+	list, err := ReadList(writeFile(t, "mrn,name\n1001,An\n1002,Binh\nWard B,\n1003,Hoa\n1004,Lan\n"), "mrn")
 	const message = "if the label is now refused, update invite-all-invites-label-rows.md"
 	require.NoError(t, err, message)
-	require.Equal(t, 3, list.CountRows(), message)
+	require.Equal(t, 5, list.CountRows(), message)
 }

@@ -34,16 +34,16 @@ func (id identifier) isText() bool {
 	return !strings.ContainsFunc(id.text, isCodeCharacter) || len(words) > 1 || len(words) == 1 && strings.ContainsFunc(words[0], unicode.IsLower)
 }
 
-// checkLabelRows refuses a list of codes that has a row of text, such as a second header, units, a section's title or a footer.
+// checkLabelRows refuses a list of codes that begins or ends with text, such as a second header, units or a footer.
 func checkLabelRows(ids []identifier, keyColumn string) error {
 	codes := slices.DeleteFunc(slices.Clone(ids), identifier.isText)
 	if len(codes) < max(2, len(ids)-len(codes)) {
 		return nil
 	}
 	hasUserNames := slices.ContainsFunc(codes, func(id identifier) bool { return userNamePattern.MatchString(id.text) })
-	for _, id := range ids {
-		if id.isText() && (!hasUserNames || strings.Contains(id.text, " ")) && !slices.ContainsFunc(codes, id.hasFormOf) {
-			return fmt.Errorf("line %d: column %q is %.40q, but other rows have IDs such as %.40q: remove the row, or if it is a patient, write an ID with a digit and without spaces",
+	for _, id := range []identifier{ids[0], ids[len(ids)-1]} {
+		if id.isText() && !slices.ContainsFunc(codes, id.hasFormOf) && (!hasUserNames || strings.Contains(id.text, " ")) {
+			return fmt.Errorf("line %d: column %q is %.40q, but other rows have IDs such as %.40q: remove the row, or move it between other rows if it is a patient",
 				id.line, keyColumn, id.text, codes[0].text)
 		}
 	}
