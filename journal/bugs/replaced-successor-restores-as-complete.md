@@ -8,4 +8,4 @@
 - **Test:** `TestLogOfAReplacedSuccessorIsNotComplete`.
 - **Cost:** A restore writes to its predecessors' archives, and waits 20 s for each silent one.
 - **Rejected:** The fence as evidence. An interrupted restore leaves one too, and must be repeatable.
-- **Remains:** B's archive was unreachable at C's restore, and A's archive or B's cluster directory is unavailable at B's. The first restore warns. The second lists an unreadable archive among its assumptions. No test covers that.
+- **Remains:** B's archive was unreachable at C's restore, and A's archive or B's cluster directory is unavailable at B's. The first restore warns. The second lists an unreadable archive among its assumptions. `TestKnownBugReplacedSuccessorIsCompleteIfNoReachableArchiveNamesItsReplacement` shows that.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/logarchive"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -179,7 +182,25 @@ func (s *Sources) recordSuccessor(ctx context.Context, workDirectory string, res
 			return err
 		}
 	}
-	return s.checkSuccessors(ctx, result.Cluster)
+	if err = s.checkSuccessors(ctx, result.Cluster); errors.Is(err, errRestoredMeanwhile) {
+		s.deleteSuccessorRecords(ctx, workDirectory)
+	}
+	return err
+}
+
+// deleteSuccessorRecords keeps a failed restore from making the other one's log incomplete.
+// It does nothing if an interrupted run has moved a file to the output directory, because a node of the built cluster may then have started.
+func (s *Sources) deleteSuccessorRecords(ctx context.Context, workDirectory string) {
+	if names, err := durable.ListNames(filepath.Dir(workDirectory)); err != nil || !slices.Equal(names, []string{workDirectoryName}) {
+		return
+	}
+	for _, archive := range s.listReachableArchives() {
+		if err := runSuccessorRequest(ctx, func(ctx context.Context) error {
+			return logarchive.New(archive.backend, archive.ClusterID).DeleteObject(ctx, successorDirectory+"/"+s.builtID.String())
+		}); err != nil {
+			slog.Warn("cannot delete the record of this failed restore, which later restores count as a successor", "cluster", archive.ClusterID, "successor", s.builtID, "error", err)
+		}
+	}
 }
 
 // checkSuccessors follows the links itself, because a repeated restore has collected no findings.

@@ -41,6 +41,7 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 	f.evidence.omittedArchivePath = s.findOmittedArchive()
 	f.evidence.addServedSuccessors(s.servedSuccessors...)
 	f.evidence.addSuccessors(options.ReplacedIDs, nil)
+	f.evidence.addSuccessors(s.directorySuccessors, options.DiscardedIDs)
 	for _, log := range s.logs.logs {
 		if log.end.Position <= merged.Position {
 			f.evidence.timeMs = max(f.evidence.timeMs, log.end.TimeMs)
@@ -93,7 +94,7 @@ func isSameLocation(a, b objectstore.Location) bool {
 	}
 	first, firstErr := os.Stat(a.Directory)
 	second, secondErr := os.Stat(b.Directory)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+	return a.Directory == b.Directory || firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // pollSurvivors adds their answers to f, and judges it again. It reports whether the silence of a running node is still too short.

@@ -99,7 +99,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*RestoreResult
 	if err != nil {
 		return nil, err
 	}
-	sources.addDirectoryLinks()
+	sources.readDirectories()
 	lock, err := lockDirectory(workDirectory)
 	if err != nil {
 		return nil, err

@@ -48,6 +48,9 @@ type Sources struct {
 	earlierExports []earlierExport
 	// servedSuccessors are later clusters of which the sources have data.
 	servedSuccessors []protocol.ClusterID
+	// directories are all known cluster directories, and directorySuccessors the clusters outside the lineage that they name.
+	directories         []clusterDirectory
+	directorySuccessors []protocol.ClusterID
 	// successorClusters are the known descriptions of later clusters.
 	successorClusters []*protocol.Cluster
 	linkedArchives    []*linkedArchive
@@ -62,8 +65,8 @@ type Sources struct {
 
 // OpenSources reads only the descriptions and ends of the sources.
 func OpenSources(ctx context.Context, options SourceOptions) (*Sources, error) {
-	s := &Sources{SourceOptions: options}
 	directories := listClusterDirectories(options)
+	s := &Sources{SourceOptions: options, directories: directories}
 	for _, directory := range directories {
 		if path := provision.GetRootPath(directory.path); s.RootPath == "" && hasFile(path) {
 			s.RootPath = path

@@ -4,6 +4,7 @@ package backup
 // a restore records its result in successorDirectory of every archive that it reaches, and those archives in its cluster directory.
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -100,19 +101,38 @@ func (s *Sources) isInLineage(cluster protocol.ClusterID) bool {
 	return cluster == s.ClusterID || s.isPredecessor(cluster)
 }
 
-// addLink ignores a link without a location, and one to a cluster whose archive is known.
+// addLink ignores a link without a location, and a known one. A cluster can have several, as its archive and a copy.
 func (s *Sources) addLink(link archiveLink) {
 	backend, err := newRetryingBackend(link.Location)
-	if err == nil && !slices.ContainsFunc(s.linkedArchives, func(known *linkedArchive) bool { return known.ClusterID == link.ClusterID }) {
+	if err == nil && !slices.ContainsFunc(s.linkedArchives, func(known *linkedArchive) bool {
+		return known.ClusterID == link.ClusterID && isSameLocation(known.Location, link.Location)
+	}) {
 		s.linkedArchives = append(s.linkedArchives, &linkedArchive{archiveLink: link, backend: backend, isOptional: true})
 	}
 }
 
-// addDirectoryLinks adds the archives that the selected cluster's directory names.
-func (s *Sources) addDirectoryLinks() {
-	if s.ClusterDirectory == "" || s.hasForeignDirectory {
-		return
+// sharesHistory reports whether cluster is in the lineage, or replaces a cluster that is. A rehearsal has another root, and replaces none.
+func (s *Sources) sharesHistory(cluster *protocol.Cluster) bool {
+	hasSameRoot := len(s.Cluster.RootKey) == 0 || bytes.Equal(cluster.RootKey, s.Cluster.RootKey)
+	return s.isInLineage(cluster.ID) || hasSameRoot && slices.ContainsFunc(cluster.PreviousIDs, s.isInLineage)
+}
+
+// readDirectories adds the successors and the archives that the directories of clusters with a shared history name.
+func (s *Sources) readDirectories() {
+	for _, directory := range s.directories {
+		cluster := directory.cluster
+		if cluster == nil || !s.sharesHistory(cluster) {
+			continue
+		}
+		if !s.isInLineage(cluster.ID) {
+			s.successorClusters = append(s.successorClusters, cluster)
+			s.directorySuccessors = slices.DeleteFunc(slices.Concat(s.directorySuccessors, cluster.PreviousIDs, []protocol.ClusterID{cluster.ID}), s.isInLineage)
+		}
+		s.addDirectoryLinks(directory)
 	}
+}
+
+func (s *Sources) addDirectoryLinks(directory clusterDirectory) {
 	if s.key == nil {
 		key, err := archivekey.LoadPrivateKey(s.RootPath)
 		if err != nil {
@@ -120,11 +140,11 @@ func (s *Sources) addDirectoryLinks() {
 		}
 		s.key = key
 	}
-	if location, err := objectstore.LoadLocation(provision.GetArchivePath(s.ClusterDirectory)); err == nil {
-		s.addLink(archiveLink{s.ClusterID, location})
+	if location, err := objectstore.LoadLocation(provision.GetArchivePath(directory.path)); err == nil {
+		s.addLink(archiveLink{directory.cluster.ID, location})
 	}
 	var stored predecessorArchives
-	if err := jsonfile.ReadValue(filepath.Join(s.ClusterDirectory, predecessorArchivesName), predecessorArchivesFormatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadValue(filepath.Join(directory.path, predecessorArchivesName), predecessorArchivesFormatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot look for other restores in the log archives of earlier clusters", "error", err)
 	}
 	for _, link := range stored.Links {
@@ -135,7 +155,7 @@ func (s *Sources) addDirectoryLinks() {
 // savePredecessorArchives lets a restore of the built cluster find a cluster that replaced it while its archive was unreachable.
 func (s *Sources) savePredecessorArchives(builtDirectory string) error {
 	stored := predecessorArchives{FormatVersion: predecessorArchivesFormatVersion}
-	for _, archive := range s.listReachableArchives() {
+	for _, archive := range s.linkedArchives {
 		stored.Links = append(stored.Links, archive.archiveLink)
 	}
 	if len(stored.Links) == 0 {
@@ -149,7 +169,7 @@ func (s *Sources) listReachableArchives() []*linkedArchive {
 }
 
 // followLinks reads every linked archive, and adds to e each cluster outside the lineage that it finds.
-// It omits one of discarded only if that cluster's archive is reachable and has no log.
+// It omits one of discarded only if that cluster has linked archives, which are all reachable and have no log.
 func (s *Sources) followLinks(ctx context.Context, e *evidence, discarded []protocol.ClusterID) error {
 	for index := 0; index < len(s.linkedArchives); index++ { //nolint:intrange // readLinkedArchive appends to the slice.
 		archive := s.linkedArchives[index]
@@ -160,12 +180,14 @@ func (s *Sources) followLinks(ctx context.Context, e *evidence, discarded []prot
 		if err := archive.tolerateFailure(ctx, archive.readErr); err != nil {
 			return err
 		}
-		if archive.readErr != nil && s.isPredecessor(archive.ClusterID) {
+		if archive.readErr != nil && s.isPredecessor(archive.ClusterID) && !slices.Contains(e.unreadPredecessors, archive.ClusterID) {
 			e.unreadPredecessors = append(e.unreadPredecessors, archive.ClusterID)
 		}
 	}
 	for _, cluster := range discarded {
-		if !s.isInLineage(cluster) && !slices.ContainsFunc(s.listReachableArchives(), func(archive *linkedArchive) bool { return archive.ClusterID == cluster }) {
+		archives := slices.DeleteFunc(slices.Clone(s.linkedArchives), func(archive *linkedArchive) bool { return archive.ClusterID != cluster })
+		isVerified := len(archives) > 0 && !slices.ContainsFunc(archives, func(archive *linkedArchive) bool { return archive.readErr != nil })
+		if !s.isInLineage(cluster) && !isVerified {
 			e.addUnverifiedSuccessor(cluster)
 		}
 	}

@@ -100,3 +100,50 @@ func TestDiscardNeedsTheArchiveOfTheSuccessorAndFencesIt(t *testing.T) {
 	require.FileExists(t, filepath.Join(first.archiveLocation, first.id, "fence"))
 	clustertest.RequireFailure(t, node.ErrFenced.Error(), first.directory, "ledger", "--node", provision.GetNodePath(first.directory, "ledger-0"))
 }
+
+func TestRestoreFromACopyRecordsItsResultInTheArchiveThatTheDirectoryNames(t *testing.T) {
+	lost := destroyExchange(t)
+	first := restoreWithOwnArchive(t, "restore", copyDirectory(t, lost.archiveLocation), "--previous-cluster", lost.Directory)
+	require.FileExists(t, filepath.Join(lost.archiveLocation, lost.Description.ID.String(), "fence"))
+	requireReplacementReason(t, first, lost.listRestoreArguments()...)
+}
+
+func TestRestoreFindsTheClusterAndArchivesOfASuccessorDirectory(t *testing.T) {
+	lost := destroyExchange(t)
+	archiveCopy := copyDirectory(t, lost.archiveLocation)
+	first := restoreWithOwnArchive(t, lost.listRestoreArguments()...)
+	served, rootPath := first.startNodes(t), provision.GetRootPath(lost.Directory)
+	arguments := []string{"restore", archiveCopy, "--previous-cluster", first.directory, "--root", rootPath}
+	clustertest.RequireFailure(t, "still serves", t.TempDir(), append(arguments, "--confirm-incomplete")...)
+
+	require.NoError(t, served.StopNodes())
+	second := restoreWithOwnArchive(t, arguments...)
+	require.FileExists(t, filepath.Join(first.archiveLocation, first.id, "fence"))
+	requireReplacementReason(t, second, served.listRestoreArguments("--root", rootPath)...)
+}
+
+func TestUnreachableArchiveStaysAmongThePredecessorArchives(t *testing.T) {
+	lost := destroyExchange(t)
+	archiveCopy := copyDirectory(t, lost.archiveLocation)
+	hideDirectory(t, lost.archiveLocation)
+	first := restoreWithOwnArchive(t, "restore", archiveCopy, "--previous-cluster", lost.Directory)
+	links, err := os.ReadFile(filepath.Join(first.directory, "predecessor-archives.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(links), `"`+lost.archiveLocation+`"`)
+}
+
+func TestKnownBugReplacedSuccessorIsCompleteIfNoReachableArchiveNamesItsReplacement(t *testing.T) {
+	lost := destroyExchange(t)
+	first := restoreWithOwnArchive(t, lost.listRestoreArguments()...)
+	served := first.startNodes(t)
+	served.enrollPatients(1)
+	served.destroyLedgers()
+	arguments := served.listRestoreArguments("--root", provision.GetRootPath(lost.Directory), "--rehearse")
+
+	restoreDirectory := hideDirectory(t, first.archiveLocation)
+	restoreWithOwnArchive(t, lost.listRestoreArguments()...)
+	restoreDirectory()
+	hideDirectory(t, lost.archiveLocation)
+	require.True(t, clustertest.RequireJSON[restoreOutput](t, t.TempDir(), arguments...).IsLogComplete,
+		"if the log is no longer complete, update replaced-successor-restores-as-complete.md")
+}
