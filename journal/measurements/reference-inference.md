@@ -29,7 +29,7 @@ All are without privacy, unless stated.
 | 4. The median's limits | Does not apply: no median is reported. The band of 10 patients equals that of lifelines. |
 | 5. Patients at risk | Held on the cluster: 27 of 27 in the first interval, and events at time 0 count. |
 | 6. A curve that reaches 0 | Held on the cluster: exactly 0, also in later empty intervals. After a last censoring, the curve has dashes. |
-| Hole 13 of the design review: a cohort of 60 pauses | Held. On the cluster, 20 of 20 private studies reached version 34 without a pause, half of them with a dropout of 10%. |
+| The noisy count pauses a healthy cohort of 60 | Held. On the cluster, 20 of 20 private studies reached version 34 without a pause, half of them with a dropout of 10%. |
 
 ## Without privacy
 
