@@ -25,7 +25,7 @@ type evidence struct {
 	timeMs   int64
 	// detachmentPosition is that of the last merged record that detached the archive.
 	detachmentPosition uint64
-	// contacts are those of surviving nodes, and the ends of backups, which confirm no silence.
+	// contacts are those of surviving nodes, and the ends of backups and linked archives, which confirm no silence.
 	contacts   []namedContact
 	successors []protocol.ClusterID
 	// servedSuccessors are the successors whose data shows that they have served.

@@ -64,6 +64,11 @@ func (s *Sources) collectFindings(ctx context.Context, merged *Manifest, options
 	if err := s.followLinks(ctx, &f.evidence, options.DiscardedIDs); err != nil {
 		return f, err
 	}
+	for _, archive := range s.linkedArchives {
+		if archive.ClusterID == s.ClusterID && archive.log != nil { // A source may be an outdated copy of it.
+			f.evidence.addContact("the archive in "+archive.log.location, &fedfencev1.LedgerContact{Position: archive.log.end.Position}, nil)
+		}
+	}
 	for s.pollSurvivors(ctx, &f, options) {
 		if err := timeutil.Sleep(ctx, survivorPollInterval); err != nil {
 			return f, err

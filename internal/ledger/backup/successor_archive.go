@@ -111,9 +111,13 @@ func (s *Sources) addLink(link archiveLink) {
 	}
 }
 
-// sharesHistory reports whether cluster is in the lineage, or replaces a cluster that is. A rehearsal has another root, and replaces none.
-func (s *Sources) sharesHistory(cluster *protocol.Cluster) bool {
-	hasSameRoot := len(s.Cluster.RootKey) == 0 || bytes.Equal(cluster.RootKey, s.Cluster.RootKey)
+// sharesHistory reports whether the cluster of directory is in the lineage, or replaces a cluster that is. A rehearsal has another root, and replaces none.
+func (s *Sources) sharesHistory(directory clusterDirectory) bool {
+	cluster := directory.cluster
+	hasSameRoot := bytes.Equal(cluster.RootKey, s.Cluster.RootKey)
+	if len(s.Cluster.RootKey) == 0 { // A successor's root is endorsed, or was named with --root. A rehearsal creates an unendorsed one in its directory.
+		hasSameRoot = len(cluster.RootEndorsement) > 0 || len(cluster.RootKey) == 0 || !hasFile(provision.GetRootPath(directory.path))
+	}
 	return s.isInLineage(cluster.ID) || hasSameRoot && slices.ContainsFunc(cluster.PreviousIDs, s.isInLineage)
 }
 
@@ -121,7 +125,7 @@ func (s *Sources) sharesHistory(cluster *protocol.Cluster) bool {
 func (s *Sources) readDirectories() {
 	for _, directory := range s.directories {
 		cluster := directory.cluster
-		if cluster == nil || !s.sharesHistory(cluster) {
+		if cluster == nil || !s.sharesHistory(directory) {
 			continue
 		}
 		if !s.isInLineage(cluster.ID) {
