@@ -44,6 +44,10 @@ def test_released_files_train_and_keep_their_spent_budget(released_cluster, open
     charge = client.get_study(STUDY).terms.privacy.charge
     assert read_spent() == charge
     patient = open_file(client, directory / name)
+    # On a slow machine, a round of 2 s can close between the selection and the upload.
+    study_path = released_cluster.directory / f"{STUDY}.yaml"
+    study_path.write_text(study_path.read_text().replace("round_duration: 2s", "round_duration: 20s"))
+    released_cluster.run_command("study", "amend", study_path, "--yes")
     released_cluster.run_command("study", "resume", STUDY)
     wait_until(lambda: released_cluster.run_command("study", "show", STUDY)["last_round"]["state"] == "open")
     fedfence.Participant(patient, STUDY, lambda _: ConstantClient(), read_field=lambda _: None).run_round()
