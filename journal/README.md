@@ -221,3 +221,4 @@ The authors, testers and reviewers are models.
 - [replica-dependencies](measurements/replica-dependencies.md): The same for each file of a replica.
 - [archive-review](measurements/archive-review.md): The log archive and `restore`, with a faulty bucket.
 - [scheduler-seeds](measurements/scheduler-seeds.md): The scheduler's tests with other seeds, and each failure's cause.
+- [stall-workloads](measurements/stall-workloads.md): Fault workloads with new seeds, and the cases, after the fixes of stalls.

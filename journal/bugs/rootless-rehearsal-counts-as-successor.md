@@ -7,3 +7,4 @@
 - **Fix:** For such a cluster, a directory that holds its own unendorsed root is a rehearsal's.
 - **Test:** `TestRehearsalOfAClusterWithoutARootIsNoSuccessor`.
 - **Cost:** A rehearsal whose `root.pem` was moved away still counts. A confirmed restore that had neither the old directory nor `--root`, which no client follows, does not count: name it with `--replaces`.
+- **A further lead, by the code:** With a rehearsal's directory as `--previous-cluster`, the command prints that clients follow, but signs with the rehearsal's unendorsed root. It was not tried, and has no test.

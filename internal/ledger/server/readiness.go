@@ -6,12 +6,15 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/health"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/server/limits"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server/rpcerror"
 )
 
-// readinessInterval bounds the rate of the barriers that overlapping requests for /readyz cause.
-const readinessInterval = 50 * time.Millisecond
+const (
+	// readinessInterval bounds the rate of the barriers that overlapping requests for /readyz cause.
+	readinessInterval = 50 * time.Millisecond
+	// readinessTimeout lets a replica without a majority answer before a probe's usual timeout of 5 s.
+	readinessTimeout = 4 * time.Second
+)
 
 func (s *server) checkReadiness() error {
 	if s.draining.Err() != nil {
@@ -26,7 +29,7 @@ func (s *server) checkReadiness() error {
 // confirmHealth ignores a fault of the clocks or the disk space that affects the whole cluster.
 // Consent writes still commit then, and a load balancer would otherwise send them to no replica.
 func (s *server) confirmHealth() error {
-	ctx, cancel := context.WithTimeout(s.draining, limits.QuorumTimeout)
+	ctx, cancel := context.WithTimeout(s.draining, readinessTimeout)
 	defer cancel()
 	leaderView, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
 	if err != nil {
